@@ -55,7 +55,7 @@ var (
 // Each name starts with the rule of docs/protocol.md that the edits weaken.
 var fastCommitRules = []weakenedRule{
 	{"S16 a restock is fast", onlyPlacementsTest, []edit{{"orders/write/adjust.go", "Handler: a}", "Handler: a, MayCommitFast: true}"}}},
-	{"S16 a cancellation is fast", onlyPlacementsTest, []edit{{"orders/write/transition.go", "t.target == schema.StateCaptured && !", "!"}}},
+	{"S16 a cancellation is fast", onlyPlacementsTest, []edit{{"orders/write/transition.go", "t.call.target == schema.StateCaptured && !", "!"}}},
 	{"S16 a late capture is fast", onlyPlacementsTest, []edit{{"orders/write/transition.go", "StateCaptured && !t.hasSubmittedLate", "StateCaptured"}}},
 	{"S16 an expiry is fast", "internal/orders/expiry/TestExpiryDoesNotCommitFast", []edit{{"orders/expiry/queue.go", "txn.Transaction{\n", "txn.Transaction{MayCommitFast: true,\n"}}},
 

@@ -58,3 +58,8 @@ func Ahead[T any](elements []T, index int) {
 		Object(&elements[:index+1][index])
 	}
 }
+
+// Tail prefetches the memory that the appends to buffer will reach soon, if each adds up to 128 bytes.
+func Tail(buffer []byte) {
+	prefetchRange(uintptr(unsafe.Pointer(unsafe.SliceData(buffer)))+uintptr(len(buffer))+2*MaxBytes, 65)
+}

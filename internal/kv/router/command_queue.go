@@ -3,6 +3,7 @@ package router
 import (
 	"slices"
 
+	"github.com/jorvik-market/jorvik/internal/base/prefetch"
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
 
@@ -62,6 +63,7 @@ func (r *Router) enqueue(target *shard, queued *request) {
 		target.unencodedIDs = append(target.unencodedIDs, queued.id)
 	default:
 		start := len(target.encoded)
+		prefetch.Tail(target.encoded)
 		target.encodedIDs, target.encoded = append(target.encodedIDs, queued.id), r.appendCommand(target.encoded, queued)
 		if kv.HasOpenBatch(target.encoded[start:]) {
 			target.openBatchOffsets = append(target.openBatchOffsets, int32(start))

@@ -70,6 +70,7 @@ func (r *Router) addCommit(op kv.Op, position keyspace.Position, commit kv.Liste
 		list.lowest, list.highest = min(list.lowest, position), max(list.highest, position)
 		queued.position = list.highest
 	}
+	prefetch.Ahead(list.commits, len(list.commits)+prefetch.MaxBytes)
 	list.commits, list.positions = list.commits.Append(commit), append(list.positions, position)
 	return list
 }

@@ -1,8 +1,6 @@
 package router
 
 import (
-	"unsafe"
-
 	"github.com/jorvik-market/jorvik/internal/base/prefetch"
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
@@ -39,19 +37,24 @@ func (t *requestTable) add(cursor *slotCursor) *request {
 		t.advanceCursor(cursor)
 	}
 	added := &t.slots[cursor.next]
+	const distance = 4
+	if ahead := cursor.next + distance; ahead < cursor.end {
+		prefetch.Object(&t.slots[ahead])
+	} else {
+		prefetch.Object(&t.slots[cursor.reservedEnd-blockSize+ahead-cursor.end])
+	}
 	cursor.next++
 	t.openCount++
 	added.id = (added.id + 1<<slotBits) &^ kv.WaitNotice
 	return added
 }
 
-// advanceCursor reserves one block ahead, which is loaded into the CPU cache while the current one fills.
+// advanceCursor reserves one block ahead, so that its first slots can be prefetched.
 func (t *requestTable) advanceCursor(cursor *slotCursor) {
 	if cursor.end = cursor.reservedEnd; cursor.end == 0 {
 		cursor.end = t.takeBlock()
 	}
 	cursor.next, cursor.reservedEnd = cursor.end-blockSize, t.takeBlock()
-	prefetch.Prefix(&t.slots[cursor.reservedEnd-blockSize], blockSize*int(unsafe.Sizeof(request{})))
 }
 
 // takeBlock returns the end of a free block.

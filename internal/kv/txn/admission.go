@@ -49,9 +49,14 @@ func (w *worker) hasRoom() bool { return w.inbox.GetState() == flow.StateOpen }
 // enqueue is safe for concurrent use.
 func (w *worker) enqueue(transactions []transaction, keyCount int) {
 	w.openCount.Add(int64(len(transactions)))
+	w.pushToInbox(keyCount, func() { w.submit(transactions) })
+}
+
+// pushToInbox runs start once the loop has time for new work. It is safe for concurrent use.
+func (w *worker) pushToInbox(keyCount int, start func()) {
 	w.inbox.Reserve(keyCount)
 	w.loop.Post(func() {
-		if w.inbox.Push(keyCount, func() { w.submit(transactions) }) {
+		if w.inbox.Push(keyCount, start) {
 			w.post(w.runInboxTurn)
 		}
 	})
@@ -64,18 +69,26 @@ func (w *worker) runInboxTurn() {
 }
 
 func (w *worker) submit(transactions []transaction) {
-	for i := range transactions {
-		t, priority := &transactions[i], flow.PriorityHigh
-		if t.Class.isBulk() {
-			priority = flow.PriorityLow
-		}
-		if ahead := i + prefetch.GroupSize/2; ahead < len(transactions) {
-			prefetch.Object(&transactions[ahead])
-			transactions[i+prefetch.GroupSize/4].prefetchBodies()
-		}
-		t.worker, t.submittedAt = w, w.now
-		w.queues.Submit(w.now, t, len(t.keys), priority)
+	const distance = 4
+	for i := range min(len(transactions), 2*distance) {
+		prefetch.Object(&transactions[i])
 	}
+	for i := range transactions {
+		prefetch.Ahead(transactions, i+2*distance)
+		if i+distance < len(transactions) {
+			transactions[i+distance].prefetchBodies()
+		}
+		w.admit(&transactions[i])
+	}
+}
+
+func (w *worker) admit(t *transaction) {
+	priority := flow.PriorityHigh
+	if t.Class.isBulk() {
+		priority = flow.PriorityLow
+	}
+	t.worker, t.submittedAt = w, w.now
+	w.queues.Submit(w.now, t, len(t.keys), priority)
 }
 
 func (w *worker) admitScan(read *snapshotRead, done func(ReadResult)) {

@@ -15,8 +15,6 @@ import (
 )
 
 const (
-	// submitChunkSize spreads a large submission over the workers.
-	submitChunkSize = 1024
 	// From largeShardCount on, a worker takes all work up to busyWorkerOpenCount transactions.
 	largeShardCount     = 64
 	busyWorkerOpenCount = 4096
@@ -101,27 +99,6 @@ func (c *Coordinator) chooseWorker() *worker {
 		}
 	}
 	return c.workers[c.nextWorker.Add(1)%uint64(len(c.workers))]
-}
-
-// Submit runs each transaction and reports to its Handler. It keeps no slice of transactions.
-func (c *Coordinator) Submit(transactions []Transaction) {
-	for len(transactions) > 0 {
-		chunk := make([]transaction, min(len(transactions), submitChunkSize))
-		keyCount, bodySize := 0, 0
-		for i := range chunk {
-			keyCount, bodySize = keyCount+len(transactions[i].Mutations), bodySize+measureBodies(transactions[i].Mutations)
-		}
-		arena := make([]byte, 0, bodySize)
-		for i := range chunk {
-			arena = chunk[i].initialize(arena, &transactions[i])
-		}
-		transactions = transactions[len(chunk):]
-		w := c.chooseWorker()
-		if !w.hasRoom() {
-			w = cmp.Or(c.findWorkerWithRoom(), w)
-		}
-		w.enqueue(chunk, keyCount)
-	}
 }
 
 // IsOverloaded reports that no worker has time for more. The caller should then refuse

@@ -12,14 +12,15 @@ import (
 
 // The types and errors of the Service's methods.
 type (
-	Outcome          = schema.Outcome
-	PlacementHandler = write.PlacementHandler
-	PlacementFunc    = write.PlacementFunc
-	Batches          = write.Batches
-	BatchRequest     = write.BatchRequest
-	Phase            = restore.Phase
-	ClusterState     = restore.ClusterState
-	SnapshotError    = apierror.SnapshotError
+	Outcome           = schema.Outcome
+	PlacementBatch    = write.PlacementBatch
+	DecodedPlacements = write.DecodedPlacements
+	RequestBuffer     = write.RequestBuffer
+	Batches           = write.Batches
+	BatchRequest      = write.BatchRequest
+	Phase             = restore.Phase
+	ClusterState      = restore.ClusterState
+	SnapshotError     = apierror.SnapshotError
 )
 
 // The phases, and the limits from which a gateway estimates a call's memory.
@@ -36,6 +37,9 @@ const (
 
 // ErrOverloaded is the error of a request that was refused before it changed anything.
 var ErrOverloaded = apierror.ErrOverloaded
+
+// FailPlacements finishes every order of batch with err.
+func FailPlacements(batch PlacementBatch, err error) { write.FailPlacements(batch, err) }
 
 // Coordinator is the part of *txn.Coordinator that the service uses.
 type Coordinator interface {

@@ -19,14 +19,22 @@ type Decision struct {
 }
 
 // DecodeDecision decodes what the primary of orderID has returned.
-func DecodeDecision(orderID string, result txn.Result) (d Decision) {
+func DecodeDecision(orderID string, result txn.Result) Decision {
+	return DecodeDecisionInto(nil, orderID, result)
+}
+
+// DecodeDecisionInto is DecodeDecision with the Record in buffer, or in new memory if buffer is nil.
+func DecodeDecisionInto(buffer *schema.OrderBuffer, orderID string, result txn.Result) (d Decision) {
 	switch result.Status {
 	case kv.StatusCommitted:
 		// The commit took place during this call, and an order is held when it commits.
-		d.Outcome = newCommittedOutcome(result.CommitTS, schema.StateHeld)
+		d.Outcome = NewCommittedOutcome(result.CommitTS, schema.StateHeld)
 	case kv.StatusExists:
-		if d.Record, d.Err = schema.DecodeOrder(orderID, result.Value, result.CommitTS); d.Err == nil {
-			d.Outcome = newCommittedOutcome(keyspace.Timestamp(d.Record.CommitTs), d.Record.State)
+		if buffer == nil {
+			buffer = new(schema.OrderBuffer)
+		}
+		if d.Record, d.Err = buffer.Decode(orderID, result.Value, result.CommitTS); d.Err == nil {
+			d.Outcome = NewCommittedOutcome(keyspace.Timestamp(d.Record.CommitTs), d.Record.State)
 		}
 	case kv.StatusFenced:
 		d.Outcome, d.fingerprint, d.Err = schema.DecodeFence(orderID, result.Value)
@@ -34,6 +42,11 @@ func DecodeDecision(orderID string, result txn.Result) (d Decision) {
 		d.Err = apierror.ConvertFailure(result)
 	}
 	return d
+}
+
+// HasContents reports whether the result of GetAnswer depends on the request.
+func (d *Decision) HasContents() bool {
+	return d.Record != nil || d.Outcome.Status == jorvikv1.OutcomeStatus_OUTCOME_STATUS_REJECTED
 }
 
 // GetAnswer gives the outcome only to a request with the same contents (S8).
@@ -45,6 +58,7 @@ func (d *Decision) GetAnswer(request *jorvikv1.PlaceOrderRequest) (schema.Outcom
 	return d.Outcome, d.Err
 }
 
-func newCommittedOutcome(commitTS keyspace.Timestamp, state jorvikv1.OrderState) schema.Outcome {
+// NewCommittedOutcome returns the outcome of an order that was placed at commitTS and now has state.
+func NewCommittedOutcome(commitTS keyspace.Timestamp, state jorvikv1.OrderState) schema.Outcome {
 	return schema.Outcome{Status: jorvikv1.OutcomeStatus_OUTCOME_STATUS_COMMITTED, CommitTS: commitTS, State: state}
 }

@@ -8,7 +8,18 @@ import (
 
 // BuildTransition returns the mutations that move order, which was decoded from held, to a final state.
 func BuildTransition(a *schema.Arena, order *jorvikv1.Order, held kv.Row, target jorvikv1.OrderState) []kv.Mutation {
-	mutations := append(make([]kv.Mutation, 0, 2+len(order.Lines)), kv.Mutation{
+	return AppendTransition(make([]kv.Mutation, 0, 2+len(order.Lines)), a, order, held, target)
+}
+
+// AppendTransition appends the result of BuildTransition.
+func AppendTransition(
+	mutations []kv.Mutation,
+	a *schema.Arena,
+	order *jorvikv1.Order,
+	held kv.Row,
+	target jorvikv1.OrderState,
+) []kv.Mutation {
+	mutations = append(mutations, kv.Mutation{
 		Kind:     kv.CompareAndPut,
 		Key:      held.Key,
 		Expected: held.Value,

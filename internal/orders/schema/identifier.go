@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"encoding/binary"
 	"fmt"
 	"strings"
 	"unicode"
@@ -62,6 +63,13 @@ func findIdentifierDefect(identifier string) string {
 }
 
 func isPrintableASCII(text string) bool {
+	const eachByte = 0x0101010101010101
+	for ; len(text) >= 8; text = text[8:] {
+		// The lowest byte that is not printable gets its highest bit in one of the terms.
+		if word := binary.LittleEndian.Uint64([]byte(text[:8])); (word|(word-' '*eachByte)|(word+eachByte))&(0x80*eachByte) != 0 {
+			return false
+		}
+	}
 	for index := range len(text) {
 		if text[index] < ' ' || text[index] > '~' {
 			return false

@@ -1,7 +1,7 @@
 package schema
 
 import (
-	"encoding/hex"
+	"strings"
 
 	"github.com/google/uuid"
 )
@@ -14,35 +14,34 @@ const (
 	uuidTextSize = 36
 )
 
-var uuidGroups = [...]struct{ start, end int }{{0, 8}, {9, 13}, {14, 18}, {19, 23}, {24, uuidTextSize}}
+// uuidByteOffsets has the offset in a UUID's text of each byte's two digits.
+var uuidByteOffsets = [len(uuid.UUID{})]uint8{0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30, 32, 34}
+
+// invalidDigit is in digitValues for all but the lowercase hexadecimal digits, because IDs are case-sensitive.
+const invalidDigit = 0xff
+
+var digitValues = func() (values [256]byte) {
+	for character := range values {
+		values[character] = byte(strings.IndexByte("0123456789abcdef", byte(character)))
+	}
+	return values
+}()
 
 // appendOrderID appends the stored form of orderID.
 func appendOrderID(buffer []byte, orderID string) []byte {
-	if len(orderID) != uuidTextSize {
+	if len(orderID) != uuidTextSize || orderID[8] != '-' || orderID[13] != '-' || orderID[18] != '-' || orderID[23] != '-' {
 		return append(buffer, orderID...)
 	}
-	var text [uuidTextSize]byte
-	copy(text[:], orderID)
-	packed := append(buffer, packedMarker)
-	for _, group := range uuidGroups {
-		var err error
-		if packed, err = hex.AppendDecode(
-			packed,
-			text[group.start:group.end],
-		); err != nil ||
-			group.end < len(text) && text[group.end] != '-' {
-			return append(buffer, orderID...)
-		}
+	var packed uuid.UUID
+	var allDigits byte
+	for index, offset := range &uuidByteOffsets {
+		high, low := digitValues[orderID[offset]], digitValues[orderID[offset+1]]
+		packed[index], allDigits = high<<4|low, allDigits|high|low
 	}
-	// IDs are case-sensitive. Of a UUID's characters, only capitals lack this bit.
-	caseBit := byte(0x20)
-	for _, character := range &text {
-		caseBit &= character
-	}
-	if caseBit == 0 {
+	if allDigits == invalidDigit {
 		return append(buffer, orderID...)
 	}
-	return packed
+	return append(append(buffer, packedMarker), packed[:]...)
 }
 
 // decodeOrderID reverses appendOrderID.

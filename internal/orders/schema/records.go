@@ -145,14 +145,38 @@ func GetCaptureDeadline(record []byte) keyspace.Timestamp {
 
 // DecodeOrder decodes the version of an order record that committed at versionTS.
 func DecodeOrder(orderID string, record []byte, versionTS keyspace.Timestamp) (*jorvikv1.Order, error) {
-	reader := wire.NewReader(record)
+	return new(OrderBuffer).Decode(orderID, record, versionTS)
+}
+
+// OrderBuffer is the memory of one decoded order at a time. An order with one line needs only its strings besides.
+type OrderBuffer struct {
+	order               jorvikv1.Order
+	placedAt, expiresAt timestamppb.Timestamp
+	firstLine           jorvikv1.OrderLine
+	firstLinePointer    [1]*jorvikv1.OrderLine
+}
+
+func setTime(message *timestamppb.Timestamp, timestamp keyspace.Timestamp) *timestamppb.Timestamp {
+	moment := timestamp.Time()
+	message.Seconds, message.Nanos = moment.Unix(), int32(moment.Nanosecond())
+	return message
+}
+
+// Decode is DecodeOrder with a result that is valid until the next call. Its strings stay valid.
+func (b *OrderBuffer) Decode(orderID string, record []byte, versionTS keyspace.Timestamp) (*jorvikv1.Order, error) {
+	reader, text, order := wire.NewReader(record), string(record), &b.order
+	readString := func() string {
+		size := len(reader.Bytes())
+		end := len(record) - reader.Len()
+		return text[end-size : end]
+	}
 	state, commitTS, expiry := readRecordTimes(&reader, versionTS)
-	order := &jorvikv1.Order{OrderId: orderID, State: state, CommitTs: uint64(commitTS), PlacedAt: timestamppb.New(commitTS.Time())}
+	*order = jorvikv1.Order{OrderId: orderID, State: state, CommitTs: uint64(commitTS), PlacedAt: setTime(&b.placedAt, commitTS)}
 	if state != StateHeld {
 		order.StateCommitTs = uint64(versionTS)
 	}
 	if expiry != 0 {
-		order.ExpiresAt = timestamppb.New(expiry.Time())
+		order.ExpiresAt = setTime(&b.expiresAt, expiry)
 	}
 	var refunds []byte
 	order.IsCapturedLate = len(record) > 0 && record[0]&flagIsCapturedLate != 0
@@ -160,16 +184,15 @@ func DecodeOrder(orderID string, record []byte, versionTS keyspace.Timestamp) (*
 	if hasRefunds {
 		refunds = reader.Bytes()
 	}
-	order.ShopperId = string(reader.Bytes())
-	order.CouponCode = string(reader.Bytes())
-	order.SaleId = string(reader.Bytes())
-	order.Amount = int64(reader.Uvarint())
+	order.ShopperId, order.CouponCode, order.SaleId = readString(), readString(), readString()
+	order.Amount, order.Lines = int64(reader.Uvarint()), b.firstLinePointer[:0]
 	for reader.Len() > 0 {
-		order.Lines = append(order.Lines, &jorvikv1.OrderLine{
-			ItemId:          string(reader.Bytes()),
-			Quantity:        int64(reader.Uvarint()),
-			PerShopperLimit: int64(reader.Uvarint()),
-		})
+		line := &b.firstLine
+		if len(order.Lines) > 0 {
+			line = new(jorvikv1.OrderLine)
+		}
+		line.ItemId, line.Quantity, line.PerShopperLimit = readString(), int64(reader.Uvarint()), int64(reader.Uvarint())
+		order.Lines = append(order.Lines, line)
 	}
 	if reader.Err() != nil || len(order.Lines) == 0 || hasRefunds && !decodeRefunds(order, refunds) {
 		return nil, apierror.NewCorruptionError("order record", orderID)

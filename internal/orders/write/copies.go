@@ -85,7 +85,7 @@ func (b *copyBucket) removeSubmitted(p *placement) {
 // hasSubmitted reports whether a placement with the order ID of p has a transaction.
 func (b *copyBucket) hasSubmitted(p *placement) bool {
 	other := b.submitted
-	for other != nil && (other.hash != p.hash || other.request.OrderId != p.request.OrderId) {
+	for other != nil && (other.hash != p.hash || other.orderID != p.orderID) {
 		other = other.next
 	}
 	return other != nil
@@ -93,7 +93,7 @@ func (b *copyBucket) hasSubmitted(p *placement) bool {
 
 func (b *copyBucket) findGroup(p *placement) *copyGroup {
 	group := b.groups
-	for group != nil && group.orderID != p.request.OrderId {
+	for group != nil && group.orderID != p.orderID {
 		group = group.next
 	}
 	return group
@@ -144,7 +144,7 @@ func (w *Writer) registerPlacement(p *placement) (mustSubmit bool) {
 		return false
 	case group == nil:
 		// The request's strings may share the memory of a whole message.
-		group = &copyGroup{writer: w, bucket: bucket, next: bucket.groups, orderID: strings.Clone(p.request.OrderId)}
+		group = &copyGroup{writer: w, bucket: bucket, next: bucket.groups, orderID: strings.Clone(p.orderID)}
 		bucket.groups, group.timer = group, w.Loop.After(copyTimeout, group.expireCopies)
 	}
 	table.copyCount.Add(1)
@@ -203,7 +203,7 @@ func (g *copyGroup) submitFirstCopy() bool {
 	g.bucket.addSubmitted(first)
 	g.bucket.mutex.Unlock()
 	pathCopySubmitted.Record()
-	g.writer.submitPlacements([]*placement{first})
+	first.submit()
 	return true
 }
 

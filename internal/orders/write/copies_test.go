@@ -2,6 +2,7 @@ package write
 
 import (
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"runtime"
 	"sync"
@@ -235,7 +236,7 @@ func (*concurrentCoordinator) Inspect(_ []byte, done func(txn.Result)) { go done
 func TestConcurrentCopiesStartOneTransactionPerOrder(t *testing.T) {
 	const orderCount, senderCount, roundCount = 5, 8, 200
 	coordinator := &concurrentCoordinator{}
-	service := newRealTimeWriter(t, coordinator)
+	service := newRealTimeWriter(t, unbatchedCoordinator{coordinator})
 	var unanswered sync.WaitGroup
 	unanswered.Add(senderCount * roundCount)
 	for range senderCount {
@@ -253,13 +254,13 @@ func TestConcurrentCopiesStartOneTransactionPerOrder(t *testing.T) {
 	require.EqualValues(t, orderCount, coordinator.transactionCount.Load())
 }
 
-// immediateCoordinator commits every transaction before Submit returns.
+// immediateCoordinator commits every transaction before SubmitSequence returns.
 type immediateCoordinator struct{ Coordinator }
 
 func (immediateCoordinator) IsOverloaded() bool { return false }
 
-func (immediateCoordinator) Submit(transactions []txn.Transaction) {
-	for _, transaction := range transactions {
+func (immediateCoordinator) SubmitSequence(_ int, transactions iter.Seq[*txn.Transaction]) {
+	for transaction := range transactions {
 		transaction.Handler.Finish(committedResult)
 	}
 }
@@ -280,7 +281,7 @@ func newBatchPlacer(service *Writer, name string, batchSize, orderCount int) fun
 		for _, request := range requests {
 			request.OrderId, offset = orderIDs[offset:offset+idSize], (offset+idSize)%len(orderIDs)
 		}
-		service.PlaceOrders(requests, PlacementFunc(func(int, schema.Outcome, error) {}))
+		service.PlaceOrders(&DecodedPlacements{Requests: requests, Finish: func(int, schema.Outcome, error) {}})
 	}
 }
 
@@ -315,13 +316,13 @@ func BenchmarkCopyTable(b *testing.B) {
 	service := newRealTimeWriter(b, nil)
 	b.ReportAllocs()
 	b.RunParallel(func(iterations *testing.PB) {
-		placements, request := make([]placement, 10_000), ordertest.NewRequest("", 1)
+		placements := make([]placement, 10_000)
 		for index := 0; iterations.Next(); index++ {
 			p := &placements[index%len(placements)]
-			if p.request != nil {
+			if p.writer != nil {
 				service.unregisterPlacement(p, committedResult)
 			}
-			if p.request, p.hash = request, rand.Uint64(); !service.registerPlacement(p) {
+			if p.writer, p.hash = service, rand.Uint64(); !service.registerPlacement(p) {
 				b.Error("a new order was taken for a copy")
 				return
 			}

@@ -2,6 +2,7 @@ package write
 
 import (
 	"sync"
+	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -14,132 +15,162 @@ import (
 	"github.com/jorvik-market/jorvik/internal/orders/schema"
 )
 
-// PlacementHandler receives the results of PlaceOrders.
-type PlacementHandler interface {
-	// FinishPlacement is called once for each index of requests, concurrently and
-	// in any order. It must not block.
-	FinishPlacement(index int, outcome schema.Outcome, err error)
+// PlacementBatch holds the requests of one call of PlaceOrders in any form, and receives their results.
+// Its methods are called concurrently, and must not block.
+type PlacementBatch interface {
+	GetOrderCount() int
+	GetOrderID(index int) string
+	// GetRequest returns a request, which it may build in buffer.
+	GetRequest(index int, buffer *RequestBuffer) *jorvikv1.PlaceOrderRequest
+	// FinishPlacement is called once for each index, in any order.
+	FinishPlacement(index int, orderID string, outcome schema.Outcome, err error)
 }
 
-// PlacementFunc adapts a function to PlacementHandler.
-type PlacementFunc func(index int, outcome schema.Outcome, err error)
+// RequestBuffer is the memory of one decoded request at a time.
+type RequestBuffer struct {
+	Request jorvikv1.PlaceOrderRequest
+	// Lines are the messages that Request has used so far.
+	Lines []*jorvikv1.OrderLine
+}
 
-// FinishPlacement calls f.
-func (f PlacementFunc) FinishPlacement(index int, outcome schema.Outcome, err error) {
-	f(index, outcome, err)
+// DecodedPlacements is a PlacementBatch of messages.
+type DecodedPlacements struct {
+	Requests []*jorvikv1.PlaceOrderRequest
+	Finish   func(index int, outcome schema.Outcome, err error)
+}
+
+// GetOrderCount implements PlacementBatch.
+func (d *DecodedPlacements) GetOrderCount() int { return len(d.Requests) }
+
+// GetOrderID implements PlacementBatch.
+func (d *DecodedPlacements) GetOrderID(index int) string { return d.Requests[index].OrderId }
+
+// GetRequest implements PlacementBatch.
+func (d *DecodedPlacements) GetRequest(index int, _ *RequestBuffer) *jorvikv1.PlaceOrderRequest {
+	return d.Requests[index]
+}
+
+// FinishPlacement implements PlacementBatch.
+func (d *DecodedPlacements) FinishPlacement(index int, _ string, outcome schema.Outcome, err error) {
+	d.Finish(index, outcome, err)
 }
 
 // PlaceOrder implements OrderService.PlaceOrder.
 func (w *Writer) PlaceOrder(request *jorvikv1.PlaceOrderRequest, done func(*jorvikv1.PlaceOrderResponse, error)) {
-	w.PlaceOrders([]*jorvikv1.PlaceOrderRequest{request}, PlacementFunc(func(_ int, outcome schema.Outcome, err error) {
+	finish := func(_ int, outcome schema.Outcome, err error) {
 		if err != nil {
 			done(nil, err)
 			return
 		}
 		done(outcome.BuildPlacementResponse(), nil)
-	}))
+	}
+	w.PlaceOrders(&DecodedPlacements{Requests: []*jorvikv1.PlaceOrderRequest{request}, Finish: finish})
+}
+
+// FailPlacements finishes every order of batch with err.
+func FailPlacements(batch PlacementBatch, err error) {
+	for index := range batch.GetOrderCount() {
+		batch.FinishPlacement(index, batch.GetOrderID(index), schema.Outcome{}, err)
+	}
 }
 
 // PlaceOrders places each request in its own transaction, unless it is a copy (copies.go).
-// The number of its allocations does not depend on the number of valid, new requests.
-func (w *Writer) PlaceOrders(requests []*jorvikv1.PlaceOrderRequest, handler PlacementHandler) {
+// It allocates for the batch, and not for each valid, new request.
+func (w *Writer) PlaceOrders(batch PlacementBatch) {
 	if w.Coordinator.IsOverloaded() {
-		for index := range requests {
-			handler.FinishPlacement(index, schema.Outcome{}, apierror.ErrOverloaded)
-		}
+		FailPlacements(batch, apierror.ErrOverloaded)
 		return
 	}
-	placements := make([]placement, 0, len(requests))
-	for index, request := range requests {
-		if err := rules.ValidatePlacement(request); err != nil {
-			handler.FinishPlacement(index, schema.Outcome{}, err)
-			continue
-		}
-		placements = append(placements, placement{
-			writer: w, request: request, handler: handler, index: index, hash: xxhash.Sum64String(request.OrderId),
-		})
-	}
-	submitted := make([]*placement, 0, len(placements))
+	placements := make([]placement, batch.GetOrderCount())
 	for index := range placements {
-		if ahead := index + prefetch.GroupSize; ahead < len(placements) {
-			prefetch.Object(w.copies.getBucket(placements[ahead].hash))
+		p := &placements[index]
+		p.writer, p.batch, p.index, p.orderID = w, batch, index, batch.GetOrderID(index)
+		if p.hash = xxhash.Sum64String(p.orderID); index < prefetch.GroupSize {
+			prefetch.Object(w.copies.getBucket(p.hash))
 		}
-		if p := &placements[index]; w.registerPlacement(p) {
-			submitted = append(submitted, p)
+	}
+	w.Coordinator.SubmitSequence(len(placements), func(yield func(*txn.Transaction) bool) {
+		scratch := takeScratch()
+		defer scratches.Put(scratch)
+		for index := range placements {
+			if ahead := index + prefetch.GroupSize; ahead < len(placements) {
+				prefetch.Object(w.copies.getBucket(placements[ahead].hash))
+			}
+			p, request := &placements[index], batch.GetRequest(index, &scratch.request)
+			if err := rules.ValidatePlacement(request); err != nil {
+				batch.FinishPlacement(index, p.orderID, schema.Outcome{}, err)
+			} else if w.registerPlacement(p) {
+				yield(&p.buildTransaction(scratch, request)[0])
+			}
 		}
-	}
-	if len(submitted) > 0 {
-		w.submitPlacements(submitted)
-	}
+	})
 }
 
-// placementScratch is the memory in which the transactions of one Submit are built. It is reused, and so stays in the CPU cache.
-type placementScratch struct {
-	transactions []txn.Transaction
-	mutations    []kv.Mutation
-	keys         schema.Arena
+// scratch is the memory in which one transaction at a time is built. It is reused, and so stays in the CPU cache.
+type scratch struct {
+	request     RequestBuffer
+	order       schema.OrderBuffer
+	keys        schema.Arena
+	mutations   []kv.Mutation
+	transaction [1]txn.Transaction
 }
 
-var placementScratches sync.Pool
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
-// takePlacementScratch returns a scratch with room for placementCount typical orders.
-func takePlacementScratch(placementCount int) *placementScratch {
-	const typicalMutationCount, typicalKeyBytes = 5, 512
-	if scratch, isPooled := placementScratches.Get().(*placementScratch); isPooled && cap(scratch.transactions) >= placementCount {
-		return scratch
-	}
-	return &placementScratch{
-		transactions: make([]txn.Transaction, 0, placementCount),
-		mutations:    make([]kv.Mutation, 0, typicalMutationCount*placementCount),
-		keys:         schema.Arena{Buffer: make([]byte, 0, typicalKeyBytes*placementCount)},
-	}
-}
+func takeScratch() *scratch { return scratches.Get().(*scratch) }
 
-func (w *Writer) submitPlacements(placements []*placement) {
-	scratch := takePlacementScratch(len(placements))
-	transactions, mutations := scratch.transactions[:0], scratch.mutations[:0]
-	scratch.keys.Buffer = scratch.keys.Buffer[:0]
-	for _, p := range placements {
-		start := len(mutations)
-		mutations = rules.AppendPlacementMutations(mutations, &scratch.keys, p.request)
-		transactions = append(transactions, txn.Transaction{Mutations: mutations[start:], MayCommitFast: true, Class: txn.ClassFaultInjected, Handler: p})
-	}
-	w.Coordinator.Submit(transactions)
-	clear(transactions) // A handler keeps its whole message in memory.
-	scratch.transactions, scratch.mutations = transactions, mutations
-	placementScratches.Put(scratch)
-}
-
-// placement is the txn.Handler of one order.
+// placement is the txn.Handler of one order. It fills a cache line.
 type placement struct {
 	writer  *Writer
-	request *jorvikv1.PlaceOrderRequest
-	handler PlacementHandler
+	batch   PlacementBatch
 	index   int
+	orderID string
 	hash    uint64     // Of the order ID.
 	next    *placement // In copyBucket.submitted.
 }
 
+// buildTransaction returns one transaction, which is valid until scratch is used again.
+func (p *placement) buildTransaction(scratch *scratch, request *jorvikv1.PlaceOrderRequest) []txn.Transaction {
+	scratch.keys.Buffer = scratch.keys.Buffer[:0]
+	scratch.mutations = rules.AppendPlacementMutations(scratch.mutations[:0], &scratch.keys, request)
+	scratch.transaction[0] = txn.Transaction{Mutations: scratch.mutations, MayCommitFast: true, Class: txn.ClassFaultInjected, Handler: p}
+	return scratch.transaction[:]
+}
+
+func (p *placement) submit() {
+	scratch := takeScratch()
+	defer scratches.Put(scratch)
+	p.writer.Coordinator.Submit(p.buildTransaction(scratch, p.batch.GetRequest(p.index, &scratch.request)))
+}
+
 func (p *placement) BuildFence(mutationIndex int, failure kv.Status) []byte {
-	return rules.BuildRejectionFence(p.request, mutationIndex, failure)
+	scratch := takeScratch()
+	defer scratches.Put(scratch)
+	return rules.BuildRejectionFence(p.batch.GetRequest(p.index, &scratch.request), mutationIndex, failure)
 }
 
 // Prefetch implements txn.Prefetcher.
 func (p *placement) Prefetch(depth int) {
 	if depth == 0 {
 		prefetch.Object(p)
-	} else {
-		prefetch.Object(p.writer.copies.getBucket(p.hash))
+		return
 	}
+	prefetch.Object(p.writer.copies.getBucket(p.hash))
+	prefetch.Range(uintptr(unsafe.Pointer(unsafe.StringData(p.orderID))), len(p.orderID))
 }
 
 func (p *placement) Finish(result txn.Result) {
 	p.writer.unregisterPlacement(p, result)
-	decided := rules.DecodeDecision(p.request.OrderId, result)
+	decided := rules.DecodeDecision(p.orderID, result)
 	p.answer(&decided)
 }
 
 func (p *placement) answer(decided *rules.Decision) {
-	outcome, err := decided.GetAnswer(p.request)
-	p.handler.FinishPlacement(p.index, outcome, err)
+	outcome, err := decided.Outcome, decided.Err
+	if decided.HasContents() {
+		scratch := takeScratch()
+		outcome, err = decided.GetAnswer(p.batch.GetRequest(p.index, &scratch.request))
+		scratches.Put(scratch)
+	}
+	p.batch.FinishPlacement(p.index, p.orderID, outcome, err)
 }

@@ -55,6 +55,15 @@ func failOnAnswer[Response any](t require.TestingT) func(Response, error) {
 	return func(_ Response, err error) { require.Fail(t, "answered without a transaction", "error: %v", err) }
 }
 
+// newCapture returns a capture that awaits its lookup.
+func newCapture(t require.TestingT, writer *Writer, orderID string) *transition {
+	finish := func(_ int, result transitionResult) { failOnAnswer[any](t)(nil, result.err) }
+	return &transition{
+		Lookup: txn.Lookup{Key: schema.AppendKey(nil, schema.TableOrder, orderID)}, orderID: orderID,
+		call: &transitionCall{writer: writer, target: schema.StateCaptured, finish: finish},
+	}
+}
+
 func TestRecordImpliesExactlyThePrewrittenKeys(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		request := ordertest.DrawRequest(t)
@@ -88,8 +97,8 @@ func TestCapturedRecordImpliesTheKeysAndTheDeadline(t *testing.T) {
 		key, record := schema.AppendKey(nil, schema.TableOrder, request.OrderId), schema.AppendHeldRecord(nil, request)
 		commitTS := keyspace.Timestamp(rapid.Uint64Range(1, 1<<60).Draw(t, "commitTS"))
 		service, recorder := newRecordedService()
-		capture := service.newTransition(request.OrderId, schema.StateCaptured, nil)
-		capture.handleLookup(txn.Result{Status: kv.StatusExists, Value: record, CommitTS: commitTS})
+		capture := newCapture(t, service, request.OrderId)
+		capture.HandleLookup(txn.Result{Status: kv.StatusExists, Value: record, CommitTS: commitTS}, service.Coordinator)
 		submitted := recorder.transactions[0]
 		require.Len(t, submitted.Mutations, 2)
 
@@ -113,9 +122,9 @@ func TestOnlyPlacementsAndTimelyCapturesMayCommitFast(t *testing.T) {
 
 	for name, call := range map[string]func(){
 		"late capture": func() {
-			late := s.newTransition("a", schema.StateCaptured, func(rules.Decision) { t.Error("answered without a transaction") })
+			late := newCapture(t, s, "a")
 			late.isLate = true
-			late.handleLookup(heldResult)
+			late.HandleLookup(heldResult, s.Coordinator)
 		},
 		"cancellation": func() {
 			s.CancelOrder(&jorvikv1.CancelOrderRequest{OrderId: "a"}, failOnAnswer[*jorvikv1.CancelOrderResponse](t))

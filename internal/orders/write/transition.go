@@ -10,6 +10,7 @@ import (
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/base/coverage"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/prefetch"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/kv/txn"
 	"github.com/jorvik-market/jorvik/internal/orders/apierror"
@@ -24,63 +25,86 @@ var (
 
 // CaptureOrder implements OrderService.CaptureOrder.
 func (w *Writer) CaptureOrder(request *jorvikv1.CaptureOrderRequest, done func(*jorvikv1.CaptureOrderResponse, error)) {
-	w.captureOrder(request, nil, done)
-}
-
-func (w *Writer) captureOrder(request *jorvikv1.CaptureOrderRequest, admit admitFunc, done func(*jorvikv1.CaptureOrderResponse, error)) {
-	if err := schema.ValidateIdentifier("order_id", request.OrderId); err != nil {
-		done(nil, err)
-		return
-	}
-	t := w.newTransition(request.OrderId, schema.StateCaptured, func(decided rules.Decision) {
-		switch {
-		case decided.Err != nil:
-			done(nil, decided.Err)
-		case decided.Record == nil:
-			done(nil, status.Errorf(codes.NotFound, "order_id %q has not committed", request.OrderId))
-		default:
-			done(&jorvikv1.CaptureOrderResponse{Order: decided.Record}, nil)
+	w.startTransition(request.OrderId, schema.StateCaptured, func(_ int, result transitionResult) {
+		if result.err != nil {
+			done(nil, result.err)
+			return
 		}
+		done(&jorvikv1.CaptureOrderResponse{Order: result.order}, nil)
 	})
-	t.admit = admit
-	w.Coordinator.Inspect(t.key, t.handleLookup)
 }
 
 // CancelOrder implements OrderService.CancelOrder.
 func (w *Writer) CancelOrder(request *jorvikv1.CancelOrderRequest, done func(*jorvikv1.CancelOrderResponse, error)) {
-	w.cancelOrder(request, nil, done)
-}
-
-func (w *Writer) cancelOrder(request *jorvikv1.CancelOrderRequest, admit admitFunc, done func(*jorvikv1.CancelOrderResponse, error)) {
-	if err := schema.ValidateIdentifier("order_id", request.OrderId); err != nil {
-		done(nil, err)
-		return
-	}
-	t := w.newTransition(request.OrderId, schema.StateCancelled, func(decided rules.Decision) {
-		if decided.Err != nil {
-			done(nil, decided.Err)
+	w.startTransition(request.OrderId, schema.StateCancelled, func(_ int, result transitionResult) {
+		if result.err != nil {
+			done(nil, result.err)
 			return
 		}
-		done(&jorvikv1.CancelOrderResponse{Order: decided.Record, Outcome: decided.Outcome.BuildMessage()}, nil)
+		done(&jorvikv1.CancelOrderResponse{Order: result.order, Outcome: result.outcome.BuildMessage()}, nil)
 	})
-	t.admit = admit
-	w.Coordinator.Fence(t.key, schema.AbortedFence, t.handleLookup)
 }
 
-// admitFunc may refuse the change of a held order, before it has any effect.
-type admitFunc func(held rules.Decision) error
+func (w *Writer) startTransition(orderID string, target jorvikv1.OrderState, finish func(int, transitionResult)) {
+	call := &transitionCall{writer: w, orderIDs: []string{orderID}, target: target, includesOrders: true, finish: finish}
+	call.start([]int{0})
+}
 
-// transition moves a held order to a final state. A held record changes once, so comparing its
+// transitionResult is the answer for one order.
+type transitionResult struct {
+	// outcome has the order's state after the call.
+	outcome schema.Outcome
+	// order is nil if the order has not committed, or if the call does not include orders.
+	order *jorvikv1.Order
+	err   error
+}
+
+// transitionCall moves the held orders among orderIDs to the final state target.
+type transitionCall struct {
+	writer         *Writer
+	orderIDs       []string
+	target         jorvikv1.OrderState
+	includesOrders bool
+	class          txn.Class
+	// admit, unless nil, may refuse the change of a held order before it has any effect.
+	admit func(index int, held transitionResult) error
+	// finish is called once for each started index, concurrently and in any order.
+	finish func(index int, result transitionResult)
+}
+
+// start looks up the orders at indexes. A cancellation's lookup also closes an order ID that has no outcome.
+func (c *transitionCall) start(indexes []int) {
+	const typicalKeySize = 24
+	transitions, lookups := make([]transition, len(indexes)), make([]*txn.Lookup, 0, len(indexes))
+	keys := schema.Arena{Buffer: make([]byte, 0, typicalKeySize*len(indexes))}
+	for position, index := range indexes {
+		if err := schema.ValidateIdentifier("order_id", c.orderIDs[index]); err != nil {
+			c.finish(index, transitionResult{err: err})
+			continue
+		}
+		t := &transitions[position]
+		t.call, t.index, t.orderID = c, index, c.orderIDs[index]
+		t.Key, t.Handler = keys.BuildKey(schema.TableOrder, t.orderID), t
+		if c.target == schema.StateCancelled {
+			t.Fence = schema.AbortedFence
+		}
+		lookups = append(lookups, &t.Lookup)
+	}
+	if len(lookups) > 0 {
+		c.writer.Coordinator.LookUp(lookups)
+	}
+}
+
+// transition is the txn.Handler of one order of a transitionCall. A held record changes once, so comparing its
 // value is enough to let at most one transition commit, and no snapshot is needed.
 type transition struct {
-	writer  *Writer
+	txn.Lookup
+	call    *transitionCall
+	index   int
 	orderID string
-	key     []byte
-	target  jorvikv1.OrderState
-	// done gets no record if the order has not committed.
-	done func(rules.Decision)
-	// admit is nil except in a batch.
-	admit        admitFunc
+	// commitTS and order are those of the held order that the transaction changes. order is nil unless the call includes it.
+	commitTS     keyspace.Timestamp
+	order        *jorvikv1.Order
 	hasSubmitted bool
 	// isLate is set once the record comes from a snapshot at or after its expires_at.
 	isLate bool
@@ -88,107 +112,130 @@ type transition struct {
 	hasSubmittedLate bool
 }
 
-func (w *Writer) newTransition(orderID string, target jorvikv1.OrderState, done func(rules.Decision)) *transition {
-	return &transition{writer: w, orderID: orderID, key: schema.AppendKey(nil, schema.TableOrder, orderID), target: target, done: done}
-}
+func (t *transition) fail(err error) { t.call.finish(t.index, transitionResult{err: err}) }
 
-func (t *transition) handleLookup(result txn.Result) {
-	if result.Status == kv.StatusNotFound {
-		t.done(rules.Decision{})
-		return
+// HandleLookup implements txn.LookupHandler.
+func (t *transition) HandleLookup(result txn.Result, next txn.Submitter) {
+	scratch := takeScratch()
+	defer scratches.Put(scratch)
+	var decided rules.Decision
+	call, buffer := t.call, &scratch.order
+	if call.includesOrders || t.isLate { // The record outlives this call.
+		buffer = new(schema.OrderBuffer)
 	}
-	held := kv.Row{Key: t.key, Value: result.Value, CommitTS: result.CommitTS}
-	switch decided := rules.DecodeDecision(t.orderID, result); {
-	case decided.Record.GetState().IsReleased() && t.target == schema.StateCancelled:
-		settleStock(t.writer.Coordinator, decided.Record.Lines, func(err error) {
-			decided.Err = err
-			t.done(decided)
-		})
-	case decided.Record == nil || decided.Record.State == t.target:
-		t.done(decided)
-	case decided.Record.State != schema.StateHeld:
-		t.done(
-			rules.Decision{
-				Err: status.Errorf(codes.FailedPrecondition, "order_id %q is already in state %s", t.orderID, decided.Record.State),
-			},
-		)
+	if result.Status != kv.StatusNotFound {
+		decided = rules.DecodeDecisionInto(buffer, t.orderID, result)
+	}
+	found := transitionResult{outcome: decided.Outcome, err: decided.Err}
+	if call.includesOrders {
+		found.order = decided.Record
+	}
+	held := kv.Row{Key: t.Key, Value: result.Value, CommitTS: result.CommitTS}
+	switch record := decided.Record; {
+	case record.GetState().IsReleased() && call.target == schema.StateCancelled:
+		t.finishAfterSettlement(record.Lines, found)
+	case record == nil && found.err == nil && call.target == schema.StateCaptured:
+		t.fail(status.Errorf(codes.NotFound, "order_id %q has not committed", t.orderID))
+	case record == nil || record.State == call.target:
+		call.finish(t.index, found)
+	case record.State != schema.StateHeld:
+		t.fail(status.Errorf(codes.FailedPrecondition, "order_id %q is already in state %s", t.orderID, record.State))
 	case t.isLate:
-		t.captureLate(decided, held)
+		t.captureLate(record, held)
 	case t.hasSubmitted:
-		t.done(rules.Decision{Err: apierror.NewCorruptionError("stock, balance or purchase count of order", t.orderID)})
+		t.fail(apierror.NewCorruptionError("stock, balance or purchase count of order", t.orderID))
 	default:
-		if t.admit != nil {
-			if err := t.admit(decided); err != nil {
-				t.done(rules.Decision{Err: err})
+		if call.admit != nil {
+			if err := call.admit(t.index, found); err != nil {
+				t.fail(err)
 				return
 			}
 		}
-		t.hasSubmitted = true
-		t.submit(decided, rules.BuildTransition(new(schema.Arena), decided.Record, held, t.target))
+		t.hasSubmitted, t.commitTS, t.order = true, held.CommitTS, found.order
+		scratch.keys.Buffer = scratch.keys.Buffer[:0]
+		scratch.mutations = rules.AppendTransition(scratch.mutations[:0], &scratch.keys, record, held, call.target)
+		scratch.transaction[0] = t.buildTransaction(scratch.mutations)
+		next.Submit(scratch.transaction[:])
 	}
 }
 
+// finishAfterSettlement answers the repeat of a cancellation once its units are on sale.
+func (t *transition) finishAfterSettlement(lines []*jorvikv1.OrderLine, found transitionResult) {
+	settleStock(t.call.writer.Coordinator, lines, func(err error) {
+		t.call.finish(t.index, transitionResult{outcome: found.outcome, order: found.order, err: err})
+	})
+}
+
 // captureLate refuses a capture after expires_at, unless the hold is a restored one whose expiry is suspended.
-func (t *transition) captureLate(decided rules.Decision, held kv.Row) {
-	t.writer.Restores.GetBackupTS(func(backupTS keyspace.Timestamp, err error) {
+func (t *transition) captureLate(order *jorvikv1.Order, held kv.Row) {
+	t.call.writer.Restores.GetBackupTS(func(backupTS keyspace.Timestamp, err error) {
 		switch {
 		case err != nil:
-			t.done(rules.Decision{Err: err})
+			t.fail(err)
 		case held.CommitTS <= backupTS && !t.hasSubmittedLate:
 			t.hasSubmittedLate = true
-			t.submit(decided, rules.BuildLateCapture(decided.Record, held))
+			t.call.writer.Coordinator.Submit([]txn.Transaction{t.buildTransaction(rules.BuildLateCapture(order, held))})
 		default:
-			expiresAt := decided.Record.ExpiresAt.AsTime().Format(time.RFC3339Nano)
-			t.done(
-				rules.Decision{
-					Err: status.Errorf(codes.FailedPrecondition, "the hold of order_id %q timed out at %s", t.orderID, expiresAt),
-				},
-			)
+			expiresAt := order.ExpiresAt.AsTime().Format(time.RFC3339Nano)
+			t.fail(status.Errorf(codes.FailedPrecondition, "the hold of order_id %q timed out at %s", t.orderID, expiresAt))
 		}
 	})
 }
 
-func (t *transition) submit(decided rules.Decision, mutations []kv.Mutation) {
+func (t *transition) buildTransaction(mutations []kv.Mutation) txn.Transaction {
 	awaitStockIncrements(mutations)
-	change := txn.Transaction{
+	return txn.Transaction{
 		Mutations: mutations, CommitDeadline: schema.GetCaptureDeadline(mutations[0].Value),
 		// A cancellation returns units, and a late capture must be ordered with the resumption of expiry (S16).
-		MayCommitFast: t.target == schema.StateCaptured && !t.hasSubmittedLate,
-		Handler:       txn.FinishFunc(func(result txn.Result) { t.handleResult(decided, result) }),
+		MayCommitFast: t.call.target == schema.StateCaptured && !t.hasSubmittedLate,
+		Class:         t.call.class, Handler: t,
 	}
-	if t.admit != nil {
-		change.Class = txn.ClassBatched
-	}
-	t.writer.Coordinator.Submit([]txn.Transaction{change})
 }
 
-func (t *transition) handleResult(decided rules.Decision, result txn.Result) {
+// BuildFence implements txn.Handler. It records nothing.
+func (*transition) BuildFence(int, kv.Status) []byte { return nil }
+
+// Prefetch implements txn.Prefetcher.
+func (t *transition) Prefetch(depth int) {
+	if depth == 0 {
+		prefetch.Object(t)
+	} else {
+		prefetch.Object(t.order)
+	}
+}
+
+// Finish implements txn.Handler.
+func (t *transition) Finish(result txn.Result) {
+	coordinator := t.call.writer.Coordinator
 	switch {
+	case result.Status == kv.StatusCommitted:
+		if t.order != nil {
+			t.order.State, t.order.StateCommitTs = t.call.target, uint64(result.CommitTS)
+			t.order.IsCapturedLate = t.hasSubmittedLate
+		}
+		t.call.finish(t.index, transitionResult{outcome: rules.NewCommittedOutcome(t.commitTS, t.call.target), order: t.order})
 	case errors.Is(result.Err, txn.ErrCommitDeadline):
 		// Another capture may have committed in time. A read waits for its lock, and makes any later lock too late (S18).
 		pathCaptureTooLate.Record()
-		t.writer.Coordinator.Read(0, [][]byte{t.key}, t.handleLateRead)
+		coordinator.Read(0, [][]byte{t.Key}, t.handleLateRead)
 	case result.Err != nil:
-		t.done(rules.Decision{Err: apierror.ConvertError(result.Err)})
-	case result.Status == kv.StatusCommitted:
-		decided.Record.State, decided.Record.StateCommitTs = t.target, uint64(result.CommitTS)
-		decided.Record.IsCapturedLate = t.hasSubmittedLate
-		t.done(decided)
+		t.fail(apierror.ConvertError(result.Err))
 	case t.hasSubmittedLate: // Expiry has resumed, or another transition has committed.
-		t.writer.Coordinator.Read(0, [][]byte{t.key}, t.handleLateRead)
+		coordinator.Read(0, [][]byte{t.Key}, t.handleLateRead)
 	default:
 		// Only another transition's commit fails a condition: the record's, or a counter's bound.
 		pathTransitionConflict.Record()
-		t.writer.Coordinator.Inspect(t.key, t.handleLookup)
+		coordinator.Inspect(t.Key, func(result txn.Result) { t.HandleLookup(result, coordinator) })
 	}
 }
 
 func (t *transition) handleLateRead(read txn.ReadResult) {
 	if read.Err != nil {
 		// The caller did not choose the snapshot, so no error is about it.
-		t.done(rules.Decision{Err: status.Error(codes.Unavailable, read.Err.Error())})
+		t.fail(status.Error(codes.Unavailable, read.Err.Error()))
 		return
 	}
 	t.isLate = true
-	t.handleLookup(txn.Result{Status: kv.StatusExists, Value: read.Rows[0].Value, CommitTS: read.Rows[0].CommitTS})
+	row := &read.Rows[0]
+	t.HandleLookup(txn.Result{Status: kv.StatusExists, Value: row.Value, CommitTS: row.CommitTS}, t.call.writer.Coordinator)
 }

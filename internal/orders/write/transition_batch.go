@@ -7,14 +7,16 @@ import (
 	"time"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/kv/txn"
 	"github.com/jorvik-market/jorvik/internal/orders/apierror"
-	"github.com/jorvik-market/jorvik/internal/orders/rules"
 	"github.com/jorvik-market/jorvik/internal/orders/schema"
 )
 
 const (
 	// MaxBatchConcurrency bounds the orders of one batch that are in progress, and so its memory.
 	MaxBatchConcurrency = 1024
+	// batchRefillSize further orders start together whenever as many have finished.
+	batchRefillSize = MaxBatchConcurrency / 16
 	// batchStartTimeout refuses the rest of a batch whose orders wait for an unavailable shard.
 	batchStartTimeout = 5 * time.Second
 )
@@ -27,24 +29,14 @@ type Batches struct {
 
 // CaptureOrders implements OrderService.BatchCaptureOrders.
 func (b Batches) CaptureOrders(request *jorvikv1.BatchCaptureOrdersRequest, done func(*jorvikv1.BatchCaptureOrdersResponse, error)) {
-	w := b.Writer
-	w.runBatch(request, b.MaxReplySize, schema.StateCaptured, func(orderID string, admit admitFunc, finish finishFunc) {
-		w.captureOrder(&jorvikv1.CaptureOrderRequest{OrderId: orderID}, admit, func(response *jorvikv1.CaptureOrderResponse, err error) {
-			finish(response.GetOrder(), nil, err)
-		})
-	}, func(results []*jorvikv1.BatchResult, err error) {
+	b.run(request, schema.StateCaptured, func(results []*jorvikv1.BatchResult, err error) {
 		done(&jorvikv1.BatchCaptureOrdersResponse{Results: results}, err)
 	})
 }
 
 // CancelOrders implements OrderService.BatchCancelOrders.
 func (b Batches) CancelOrders(request *jorvikv1.BatchCancelOrdersRequest, done func(*jorvikv1.BatchCancelOrdersResponse, error)) {
-	w := b.Writer
-	w.runBatch(request, b.MaxReplySize, schema.StateCancelled, func(orderID string, admit admitFunc, finish finishFunc) {
-		w.cancelOrder(&jorvikv1.CancelOrderRequest{OrderId: orderID}, admit, func(response *jorvikv1.CancelOrderResponse, err error) {
-			finish(response.GetOrder(), response.GetOutcome(), err)
-		})
-	}, func(results []*jorvikv1.BatchResult, err error) {
+	b.run(request, schema.StateCancelled, func(results []*jorvikv1.BatchResult, err error) {
 		done(&jorvikv1.BatchCancelOrdersResponse{Results: results}, err)
 	})
 }
@@ -55,45 +47,53 @@ type BatchRequest interface {
 	GetIncludeOrders() bool
 }
 
-type finishFunc func(*jorvikv1.Order, *jorvikv1.Outcome, error)
+// transitionBatch is one batch call in progress.
+type transitionBatch struct {
+	transitionCall
+	reply *batchReply
+	// indexes is the order in which the orders start.
+	indexes       []int
+	deadline      time.Duration
+	finishedCount atomic.Int64
+	done          func([]*jorvikv1.BatchResult, error)
+}
 
-func (w *Writer) runBatch(
-	request BatchRequest,
-	maxReplySize int,
-	target jorvikv1.OrderState,
-	start func(orderID string, admit admitFunc, finish finishFunc),
-	done func([]*jorvikv1.BatchResult, error),
-) {
-	orderIDs := request.GetOrderIds()
+func (b Batches) run(request BatchRequest, target jorvikv1.OrderState, done func([]*jorvikv1.BatchResult, error)) {
+	w, orderIDs := b.Writer, request.GetOrderIds()
 	if err := schema.ValidateBatchSize("order_ids", len(orderIDs)); err != nil || len(orderIDs) == 0 {
 		done(nil, err)
 		return
 	}
-	reply, deadline := newBatchReply(request, target, maxReplySize), w.Runtime.Now()+batchStartTimeout
-	var startedCount, finishedCount atomic.Int64
-	// Orders that wait for an unavailable shard must not precede the same others in every repetition of the call.
-	indexes := rand.New(w.Runtime).Perm(len(orderIDs))
-	var startNext func()
-	startNext = func() {
-		position := int(startedCount.Add(1)) - 1
-		if position >= len(orderIDs) {
-			return
-		}
-		index := indexes[position]
-		finish := func(order *jorvikv1.Order, outcome *jorvikv1.Outcome, err error) {
-			reply.setResult(index, order, outcome, err)
-			if int(finishedCount.Add(1)) == len(orderIDs) {
-				done(reply.listResults(), nil)
-			}
-			startNext()
-		}
-		if w.Runtime.Now() > deadline || w.Coordinator.IsOverloaded() {
-			finish(nil, nil, cmp.Or(schema.ValidateIdentifier("order_id", orderIDs[index]), apierror.ErrOverloaded))
-		} else {
-			start(orderIDs[index], func(held rules.Decision) error { return reply.admitChange(index, held) }, finish)
-		}
+	batch := &transitionBatch{
+		reply: newBatchReply(request, target, b.MaxReplySize), deadline: w.Runtime.Now() + batchStartTimeout, done: done,
+		// Orders that wait for an unavailable shard must not precede the same others in every repetition of the call.
+		indexes: rand.New(w.Runtime).Perm(len(orderIDs)),
 	}
-	for range min(len(orderIDs), MaxBatchConcurrency) {
-		startNext()
+	batch.transitionCall = transitionCall{
+		writer: w, orderIDs: orderIDs, target: target, includesOrders: request.GetIncludeOrders(), class: txn.ClassBatched,
+		admit: batch.reply.admitChange, finish: batch.finishOrder,
+	}
+	batch.startOrders(batch.indexes[:min(len(orderIDs), MaxBatchConcurrency)])
+}
+
+func (b *transitionBatch) startOrders(indexes []int) {
+	if b.writer.Runtime.Now() <= b.deadline && !b.writer.Coordinator.IsOverloaded() {
+		b.start(indexes)
+		return
+	}
+	for _, index := range indexes {
+		err := cmp.Or(schema.ValidateIdentifier("order_id", b.orderIDs[index]), apierror.ErrOverloaded)
+		b.finishOrder(index, transitionResult{err: err})
+	}
+}
+
+func (b *transitionBatch) finishOrder(index int, result transitionResult) {
+	b.reply.setResult(index, result)
+	finishedCount := int(b.finishedCount.Add(1))
+	switch end := MaxBatchConcurrency + finishedCount; {
+	case finishedCount == len(b.indexes):
+		b.done(b.reply.listResults(), nil)
+	case finishedCount%batchRefillSize == 0 && end-batchRefillSize < len(b.indexes):
+		b.startOrders(b.indexes[end-batchRefillSize : min(end, len(b.indexes))])
 	}
 }

@@ -1,6 +1,8 @@
 package write
 
 import (
+	"iter"
+
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/loop"
 	"github.com/jorvik-market/jorvik/internal/kv/txn"
@@ -9,7 +11,9 @@ import (
 // Coordinator is the part of *txn.Coordinator that a Writer uses.
 type Coordinator interface {
 	IsOverloaded() bool
-	Submit(transactions []txn.Transaction)
+	txn.Submitter
+	SubmitSequence(maxCount int, transactions iter.Seq[*txn.Transaction])
+	LookUp(lookups []*txn.Lookup)
 	Fence(key, fence []byte, done func(txn.Result))
 	Inspect(key []byte, done func(txn.Result))
 	Read(snapshotTS keyspace.Timestamp, keys [][]byte, done func(txn.ReadResult))

@@ -3,7 +3,9 @@ package write
 import (
 	"bytes"
 	"fmt"
+	"iter"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -21,9 +23,40 @@ import (
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
+// unbatchedCoordinator passes each transaction and each lookup to a mock by itself. The mock may keep the mutations.
+type unbatchedCoordinator struct{ Coordinator }
+
+func (u unbatchedCoordinator) Submit(transactions []txn.Transaction) {
+	for _, transaction := range transactions {
+		transaction.Mutations = slices.Clone(transaction.Mutations)
+		for index := range transaction.Mutations {
+			mutation := &transaction.Mutations[index]
+			mutation.Key, mutation.Value = bytes.Clone(mutation.Key), bytes.Clone(mutation.Value)
+		}
+		u.Coordinator.Submit([]txn.Transaction{transaction})
+	}
+}
+
+func (u unbatchedCoordinator) SubmitSequence(_ int, transactions iter.Seq[*txn.Transaction]) {
+	for transaction := range transactions {
+		u.Submit([]txn.Transaction{*transaction})
+	}
+}
+
+func (u unbatchedCoordinator) LookUp(lookups []*txn.Lookup) {
+	for _, lookup := range lookups {
+		done := func(result txn.Result) { lookup.Handler.HandleLookup(result, u) }
+		if lookup.Fence == nil {
+			u.Inspect(lookup.Key, done)
+		} else {
+			u.Fence(lookup.Key, lookup.Fence, done)
+		}
+	}
+}
+
 func newSimulatedWriter(simulator *simenv.Simulator, coordinator Coordinator) *Writer {
 	runtime := simulator.AddHost("gateway").Start()
-	return NewWriter(Config{Runtime: runtime, Loop: runtime.NewLoop("order"), Coordinator: coordinator})
+	return NewWriter(Config{Runtime: runtime, Loop: runtime.NewLoop("order"), Coordinator: unbatchedCoordinator{coordinator}})
 }
 
 func newRealTimeWriter(t testing.TB, coordinator Coordinator) *Writer {

@@ -11,6 +11,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/network/security"
 	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/serving/gateway/traffic"
 )
 
 // The Unsafe embeddings make a new RPC without a method here a compile error.
@@ -32,16 +33,14 @@ type (
 // placeOrder is order.Service.PlaceOrder with the result recorded as traffic.
 func (g *Gateway) placeOrder(request *jorvikv1.PlaceOrderRequest, done func(*jorvikv1.PlaceOrderResponse, error)) {
 	receivedAt := time.Now()
-	g.orders.PlaceOrders([]*jorvikv1.PlaceOrderRequest{request}, order.PlacementFunc(func(_ int, outcome order.Outcome, err error) {
+	g.orders.PlaceOrder(request, func(response *jorvikv1.PlaceOrderResponse, err error) {
 		tally := g.traffic.BeginTally()
-		tally.AddAnswer(request, receivedAt, outcome.Status, err)
-		tally.Commit()
-		if err != nil {
-			done(nil, err)
-			return
+		if tally.AddAnswer(traffic.ClassifyResult(response.GetOutcome().GetStatus(), err), receivedAt) {
+			g.traffic.SampleItems(request)
 		}
-		done(outcome.BuildPlacementResponse(), nil)
-	}))
+		tally.Commit()
+		done(response, err)
+	})
 }
 
 func (s orderServer) PlaceOrder(ctx context.Context, request *jorvikv1.PlaceOrderRequest) (*jorvikv1.PlaceOrderResponse, error) {

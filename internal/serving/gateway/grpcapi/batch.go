@@ -1,8 +1,8 @@
 package grpcapi
 
 import (
-	"slices"
 	"time"
+	"unsafe"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -11,10 +11,12 @@ import (
 	"github.com/jorvik-market/jorvik/internal/serving/gateway/budget"
 )
 
-// orderBatch is a decoded part of a PlaceOrdersRequest, and the handler of its orders.
-// They share allocations, so memory is released with the last result.
+// orderBatch is a part of a PlaceOrdersRequest, and the order.PlacementBatch of its orders. They stay
+// encoded, and are decoded whenever they are needed. Their memory is released with the last result.
 type orderBatch struct {
-	orders []*jorvikv1.PlaceOrderRequest
+	// text is the encoding, of which every decoded string is a substring.
+	text   string
+	spans  []orderSpan
 	memory budget.Reservation
 	// resultCost is one order's share of memory.
 	resultCost int
@@ -26,9 +28,20 @@ type orderBatch struct {
 	receivedAt    time.Time
 }
 
-// FinishPlacement implements order.PlacementHandler.
-func (b *orderBatch) FinishPlacement(index int, outcome order.Outcome, err error) {
-	b.stream.queueResult(placementResult{batch: b, index: index, outcome: outcome, err: err})
+// orderSpan has the offsets of an order's fields, and of its ID, in the text of its batch.
+type orderSpan struct{ start, end, idStart, idEnd int32 }
+
+// GetOrderCount implements order.PlacementBatch.
+func (b *orderBatch) GetOrderCount() int { return len(b.spans) }
+
+// GetOrderID implements order.PlacementBatch.
+func (b *orderBatch) GetOrderID(index int) string {
+	return b.text[b.spans[index].idStart:b.spans[index].idEnd]
+}
+
+// FinishPlacement implements order.PlacementBatch.
+func (b *orderBatch) FinishPlacement(index int, orderID string, outcome order.Outcome, err error) {
+	b.stream.queueResult(b, index, orderID, &outcome, err)
 }
 
 // countOrders counts the orders of a PlaceOrdersRequest, up to one more than the limit.
@@ -44,50 +57,42 @@ func countOrders(message []byte) (orderCount int, err error) {
 
 // batchExtent describes a prefix of an encoded PlaceOrdersRequest.
 type batchExtent struct {
-	size, orderCount, lineCount int
-	cost                        int64
+	size, orderCount int
+	cost             int64
 }
 
-// measureBatch returns the longest prefix of message that costs at most maxCost, and has at
-// least one order if there is any. countOrders has found message well formed.
-func measureBatch(message []byte, maxCost int64) (extent batchExtent) {
+// measureBatch returns the longest prefix of message that costs at most maxCost, and has at least one order if there is
+// any. It checks the encoding of those orders, and fills their spans. countOrders has found len(spans) orders in message.
+func measureBatch(message []byte, maxCost int64, spans []orderSpan) (extent batchExtent, err error) {
 	for fields := (fieldReader{data: message, end: len(message)}); fields.next(); {
 		if fields.tag != tagBatchOrder {
 			continue
 		}
-		lineCount := 0
-		for order := fields.enterMessage(); lineCount <= jorvikv1.MaxLineCount && order.next(); {
-			if order.tag == tagLine {
+		span, lineCount := orderSpan{start: int32(fields.valueStart), end: int32(fields.offset)}, 0
+		order := fields.enterMessage()
+		for order.next() {
+			switch {
+			case order.tag == tagOrderID:
+				span.idStart, span.idEnd = int32(order.valueStart), int32(order.offset)
+			case order.tag == tagLine && lineCount <= jorvikv1.MaxLineCount:
 				lineCount++
+				line := order.enterMessage()
+				if err := line.skipFields(); err != nil {
+					return extent, err
+				}
 			}
+		}
+		if order.err != nil {
+			return extent, order.err
 		}
 		cost := extent.cost + int64(budget.OrderCost+budget.LineCost*lineCount+budget.RequestByteCost*(fields.offset-extent.size))
 		if cost > maxCost && extent.orderCount > 0 {
 			break
 		}
-		extent = batchExtent{size: fields.offset, orderCount: extent.orderCount + 1, lineCount: extent.lineCount + lineCount, cost: cost}
+		spans[extent.orderCount] = span
+		extent = batchExtent{size: fields.offset, orderCount: extent.orderCount + 1, cost: cost}
 	}
-	return extent
-}
-
-// decode decodes a PlaceOrdersRequest that measureBatch has measured, with five allocations where
-// the generated decoder makes seven per order. Of an order with too many lines it keeps
-// one line more than validation accepts.
-func (b *orderBatch) decode(data []byte, extent batchExtent) error {
-	b.orders = make([]*jorvikv1.PlaceOrderRequest, 0, extent.orderCount)
-	orders := make([]jorvikv1.PlaceOrderRequest, extent.orderCount)
-	decoder := orderDecoder{text: string(data), unusedLines: make([]jorvikv1.OrderLine, extent.lineCount), linePointers: make([]*jorvikv1.OrderLine, 0, extent.lineCount)}
-	for fields := (fieldReader{data: data, end: len(data)}); fields.next(); {
-		if fields.tag != tagBatchOrder {
-			continue
-		}
-		request := &orders[len(b.orders)]
-		if err := decoder.decodeOrder(fields.enterMessage(), request); err != nil {
-			return err
-		}
-		b.orders = append(b.orders, request)
-	}
-	return nil
+	return extent, nil
 }
 
 // The protobuf tags of PlaceOrdersRequest, PlaceOrderRequest and OrderLine.
@@ -111,25 +116,22 @@ const (
 	tagPerShopperLimit = 3<<3 | varintType
 )
 
-type orderDecoder struct {
-	// text is a copy of the message, of which every decoded string is a substring.
-	text         string
-	unusedLines  []jorvikv1.OrderLine
-	linePointers []*jorvikv1.OrderLine
-}
-
-func (d *orderDecoder) decodeOrder(fields fieldReader, request *jorvikv1.PlaceOrderRequest) error {
-	firstLine := len(d.linePointers)
-	for fields.next() {
+// GetRequest implements order.PlacementBatch without an allocation, where the generated decoder makes seven.
+// Of an order with too many lines it keeps one line more than validation accepts.
+func (b *orderBatch) GetRequest(index int, buffer *order.RequestBuffer) *jorvikv1.PlaceOrderRequest {
+	request, lineCount := &buffer.Request, 0
+	*request = jorvikv1.PlaceOrderRequest{}
+	data := unsafe.Slice(unsafe.StringData(b.text), len(b.text)) // A fieldReader does not write.
+	for fields := (fieldReader{data: data, offset: int(b.spans[index].start), end: int(b.spans[index].end)}); fields.next(); {
 		switch fields.tag {
 		case tagOrderID:
-			request.OrderId = fields.getString(d.text)
+			request.OrderId = fields.getString(b.text)
 		case tagShopperID:
-			request.ShopperId = fields.getString(d.text)
+			request.ShopperId = fields.getString(b.text)
 		case tagCouponCode:
-			request.CouponCode = fields.getString(d.text)
+			request.CouponCode = fields.getString(b.text)
 		case tagSaleID:
-			request.SaleId = fields.getString(d.text)
+			request.SaleId = fields.getString(b.text)
 		case tagAmount:
 			request.Amount = int64(fields.varint)
 		case tagHoldTimeout:
@@ -137,30 +139,31 @@ func (d *orderDecoder) decodeOrder(fields fieldReader, request *jorvikv1.PlaceOr
 		case tagIsFree:
 			request.IsFree = fields.varint != 0
 		case tagLine:
-			if len(d.linePointers)-firstLine > jorvikv1.MaxLineCount {
+			if lineCount > jorvikv1.MaxLineCount {
 				continue
 			}
-			if err := d.decodeLine(fields.enterMessage()); err != nil {
-				return err
+			if lineCount == len(buffer.Lines) {
+				buffer.Lines = append(buffer.Lines, new(jorvikv1.OrderLine))
 			}
+			b.decodeLine(&fields, buffer.Lines[lineCount])
+			lineCount++
 		}
 	}
-	request.Lines = slices.Clip(d.linePointers[firstLine:])
-	return fields.err
+	request.Lines = buffer.Lines[:lineCount]
+	return request
 }
 
-func (d *orderDecoder) decodeLine(fields fieldReader) error {
-	line := &d.unusedLines[0]
-	d.unusedLines, d.linePointers = d.unusedLines[1:], append(d.linePointers, line)
-	for fields.next() {
+// decodeLine decodes the current field of order.
+func (b *orderBatch) decodeLine(order *fieldReader, line *jorvikv1.OrderLine) {
+	*line = jorvikv1.OrderLine{}
+	for fields := order.enterMessage(); fields.next(); {
 		switch fields.tag {
 		case tagItemID:
-			line.ItemId = fields.getString(d.text)
+			line.ItemId = fields.getString(b.text)
 		case tagQuantity:
 			line.Quantity = int64(fields.varint)
 		case tagPerShopperLimit:
 			line.PerShopperLimit = int64(fields.varint)
 		}
 	}
-	return fields.err
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/orders/order"
 	"github.com/jorvik-market/jorvik/internal/serving/gateway/budget"
 )
 
@@ -29,12 +30,28 @@ func encodeOrders(tb testing.TB, orderCount, lineCount int) []byte {
 // decodeMessage decodes message as a stream does, and returns the orders of all its batches.
 func decodeMessage(message []byte, maxCost int64) (orders []*jorvikv1.PlaceOrderRequest, err error) {
 	orderCount, err := countOrders(message)
-	for err == nil && len(orders) < orderCount {
-		batch, extent := new(orderBatch), measureBatch(message, maxCost)
-		err = batch.decode(message[:extent.size], extent)
-		orders, message = append(orders, batch.orders...), message[extent.size:]
+	for spans := make([]orderSpan, orderCount); err == nil && len(spans) > 0; {
+		var extent batchExtent
+		if extent, err = measureBatch(message, maxCost, spans); err != nil {
+			break
+		}
+		batch := &orderBatch{text: string(message[:extent.size]), spans: spans[:extent.orderCount]}
+		for index := range batch.spans {
+			// The lines of another order remain in the buffer.
+			buffer := &order.RequestBuffer{Lines: []*jorvikv1.OrderLine{{ItemId: "other", Quantity: 7, PerShopperLimit: 7}}}
+			if orders = append(orders, batch.GetRequest(index, buffer)); buffer.Request.OrderId != batch.GetOrderID(index) {
+				return nil, fmt.Errorf("order ID %q differs from %q in the request", batch.GetOrderID(index), buffer.Request.OrderId)
+			}
+		}
+		message, spans = message[extent.size:], spans[extent.orderCount:]
 	}
 	return orders, err
+}
+
+func measureFirstBatch(t *testing.T, message []byte, maxCost int64) batchExtent {
+	extent, err := measureBatch(message, maxCost, make([]orderSpan, jorvikv1.MaxBatchSize))
+	require.NoError(t, err)
+	return extent
 }
 
 // FuzzOrderBatch compares the decoder with the standard one.
@@ -70,14 +87,19 @@ func TestTruncatedBatchIsAnError(t *testing.T) {
 	}
 }
 
+func TestMalformedLineIsAnError(t *testing.T) {
+	_, err := decodeMessage([]byte{0x0a, 4, 0x1a, 2, 0x0a, 1}, maxBatchCost)
+	require.Error(t, err)
+}
+
 func TestBatchStaysWithinItsCost(t *testing.T) {
 	usual := encodeOrders(t, 2048, 1)
-	require.Equal(t, 2048, measureBatch(usual, int64(batchByteCost*len(usual))).orderCount)
+	require.Equal(t, 2048, measureFirstBatch(t, usual, int64(batchByteCost*len(usual))).orderCount)
 	carts := encodeOrders(t, 1000, jorvikv1.MaxLineCount)
-	extent := measureBatch(carts, maxBatchCost)
+	extent := measureFirstBatch(t, carts, maxBatchCost)
 	require.LessOrEqual(t, extent.cost, int64(maxBatchCost))
 	require.Greater(t, extent.cost, int64(extent.orderCount*jorvikv1.MaxLineCount*budget.LineCost))
-	require.Equal(t, 1, measureBatch(carts, 0).orderCount)
+	require.Equal(t, 1, measureFirstBatch(t, carts, 0).orderCount)
 }
 
 // BenchmarkOrderBatch measures one message of 1,000 orders.
@@ -86,7 +108,15 @@ func BenchmarkOrderBatch(b *testing.B) {
 	for name, run := range map[string]func() error{
 		"decode with the standard decoder":  func() error { return proto.Unmarshal(data, new(jorvikv1.PlaceOrdersRequest)) },
 		"decode with the generated decoder": func() error { return new(jorvikv1.PlaceOrdersRequest).UnmarshalVT(data) },
-		"decode into slabs":                 func() error { _, err := decodeMessage(data, maxBatchCost); return err },
+		"decode into one buffer": func() error {
+			batch := &orderBatch{text: string(data), spans: make([]orderSpan, 1000)}
+			_, err := measureBatch(data, maxBatchCost, batch.spans)
+			var buffer order.RequestBuffer
+			for index := range batch.spans {
+				batch.GetRequest(index, &buffer)
+			}
+			return err
+		},
 	} {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()

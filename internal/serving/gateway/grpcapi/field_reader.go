@@ -17,10 +17,32 @@ type fieldReader struct {
 	valueStart  int
 }
 
-func (r *fieldReader) next() bool {
-	if r.offset == r.end {
-		return false
+func (r *fieldReader) next() bool { return r.offset < r.end && r.readField() }
+
+// readField reads the usual field, whose tag and first number have one byte each, without a call.
+func (r *fieldReader) readField() bool {
+	if rest := r.data[r.offset:r.end]; len(rest) >= 2 && rest[0] >= 1<<3 && rest[0]|rest[1] < 0x80 {
+		switch r.tag = uint64(rest[0]); {
+		case r.tag&7 == varintType:
+			r.varint, r.offset = uint64(rest[1]), r.offset+2
+			return true
+		case r.tag&7 == bytesType && int(rest[1]) <= len(rest)-2:
+			r.valueStart, r.offset = r.offset+2, r.offset+2+int(rest[1])
+			return true
+		}
 	}
+	return r.readAnyField()
+}
+
+// skipFields reads to the end, and returns the error of a malformed field.
+func (r *fieldReader) skipFields() error {
+	for r.offset < r.end {
+		r.readField()
+	}
+	return r.err
+}
+
+func (r *fieldReader) readAnyField() bool {
 	number, wireType, size := protowire.ConsumeTag(r.data[r.offset:r.end])
 	if size >= 0 {
 		r.tag = protowire.EncodeTag(number, wireType)

@@ -49,24 +49,6 @@ const (
 
 var errTooManyOrders = status.Errorf(codes.InvalidArgument, "a message has more than the maximum of %d orders, none of which was placed", jorvikv1.MaxBatchSize)
 
-// placementResult is the result of batch.orders[index].
-type placementResult struct {
-	batch   *orderBatch
-	index   int
-	outcome order.Outcome
-	err     error
-}
-
-func (r *placementResult) getRequest() *jorvikv1.PlaceOrderRequest { return r.batch.orders[r.index] }
-
-// resultQueue holds the results of one round of a stream's sender. An idle stream has none.
-type resultQueue struct {
-	results []placementResult
-	encoder resultEncoder
-}
-
-var resultQueues = sync.Pool{New: func() any { return new(resultQueue) }}
-
 // messageStream is the part of call that an orderStream uses.
 type messageStream interface {
 	Context() context.Context
@@ -208,9 +190,15 @@ func (s *orderStream) receiveMessage(size int, memory *budget.Reservation) error
 			memory.TransferTo(&coveredBatch.memory)
 		}
 	}()
-	for orderCount > 0 {
-		extent := measureBatch(message, batchCost)
-		batch := &orderBatch{stream: s, receivedAt: receivedAt, memory: budget.Reservation{Budget: s.budget}, resultCost: int(extent.cost) / extent.orderCount}
+	for spans := make([]orderSpan, orderCount); len(spans) > 0; {
+		extent, err := measureBatch(message, batchCost, spans)
+		if err != nil {
+			return convertDecodingError(err)
+		}
+		batch := &orderBatch{
+			stream: s, spans: spans[:extent.orderCount], receivedAt: receivedAt,
+			memory: budget.Reservation{Budget: s.budget}, resultCost: int(extent.cost) / extent.orderCount,
+		}
 		if !s.reserveBatch(batch, extent.cost) {
 			batch.memory.ForceGrowth(max(extent.cost-batchCost, 1))
 			coveredBatch, coveredCost = batch, min(extent.cost, batchCost)
@@ -219,7 +207,7 @@ func (s *orderStream) receiveMessage(size int, memory *budget.Reservation) error
 			batch.memory.Release()
 			return err
 		}
-		message, orderCount = message[extent.size:], orderCount-extent.orderCount
+		message, spans = message[extent.size:], spans[extent.orderCount:]
 	}
 	return nil
 }
@@ -233,9 +221,7 @@ func (s *orderStream) startBatch(batch *orderBatch, data []byte, extent batchExt
 		}
 		defer s.decoderSlots.Release(1)
 	}
-	if err := batch.decode(data, extent); err != nil {
-		return convertDecodingError(err)
-	}
+	batch.text = string(data)
 	if !s.acceptBatch(batch) {
 		return admission.ErrDraining // The stream ends with its earlier error.
 	}
@@ -245,12 +231,10 @@ func (s *orderStream) startBatch(batch *orderBatch, data []byte, extent batchExt
 
 func (s *orderStream) placeBatch(batch *orderBatch) {
 	if err := s.admitBatch(); err != nil {
-		for index := range batch.orders {
-			batch.FinishPlacement(index, order.Outcome{}, err)
-		}
+		order.FailPlacements(batch, err)
 		return
 	}
-	s.orders.PlaceOrders(batch.orders, batch)
+	s.orders.PlaceOrders(batch)
 }
 
 // reserveBatch waits while the client is behind in reading, or while memory is short and
@@ -275,7 +259,7 @@ func (s *orderStream) acceptBatch(batch *orderBatch) bool {
 		return false
 	}
 	batch.firstSequence = s.acceptedCount
-	s.acceptedCount += uint64(len(batch.orders))
+	s.acceptedCount += uint64(len(batch.spans))
 	return true
 }
 
@@ -289,14 +273,14 @@ func (s *orderStream) stopAccepting(err error) {
 	s.canReceive.Signal()
 }
 
-func (s *orderStream) queueResult(result placementResult) {
+func (s *orderStream) queueResult(batch *orderBatch, index int, orderID string, outcome *order.Outcome, err error) {
 	s.mutex.Lock()
 	isFirst := s.queue == nil
 	if isFirst {
 		s.queue = resultQueues.Get().(*resultQueue)
 	}
-	s.queue.results = append(s.queue.results, result)
-	s.backlogBytes += result.batch.resultCost
+	s.queue.add(batch, index, orderID, outcome, err)
+	s.backlogBytes += batch.resultCost
 	s.mutex.Unlock()
 	if isFirst {
 		s.canSend.Signal()
@@ -307,7 +291,7 @@ func (s *orderStream) queueResult(result placementResult) {
 // cover the orders of a client that has disconnected.
 func (s *orderStream) sendResults() error {
 	var sendError error
-	sendResponse := func(response *jorvikv1.PlaceOrdersResponse) {
+	sendResponse := func(response any) {
 		if sendError != nil {
 			return
 		}
@@ -323,24 +307,27 @@ func (s *orderStream) sendResults() error {
 			return s.endError
 		}
 		if queue != nil {
-			s.recordResults(queue.results)
+			s.recordResults(queue)
+			start := 0
 			for chunk := range slices.Chunk(queue.results, maxResultCount) {
-				sendResponse(queue.encoder.buildResponse(chunk))
+				end := int(chunk[len(chunk)-1].end)
+				sendResponse(encodedMessage(queue.encoded[start:end]))
 				s.releaseResults(chunk)
+				start = end
 			}
-			queue.encoder.buildResponse(nil) // It drops the encoder's references to the batches.
-			queue.results = queue.results[:0]
+			queue.results, queue.encoded = queue.results[:0], queue.encoded[:0]
 			resultQueues.Put(queue)
 			time.Sleep(s.getGatherTime())
 		}
 	}
 }
 
-func (s *orderStream) recordResults(results []placementResult) {
+func (s *orderStream) recordResults(queue *resultQueue) {
 	tally := s.traffic.BeginTally()
-	for index := range results {
-		result := &results[index]
-		tally.AddAnswer(result.getRequest(), result.batch.receivedAt, result.outcome.Status, result.err)
+	for _, result := range queue.results {
+		if tally.AddAnswer(result.kind, result.batch.receivedAt) {
+			s.traffic.SampleItems(result.batch.GetRequest(int(result.index), &queue.sample))
+		}
 	}
 	tally.Commit()
 }
@@ -370,12 +357,12 @@ func (s *orderStream) takeResults() (queue *resultQueue, needsDrainNotice bool) 
 	return queue, needsDrainNotice
 }
 
-func (s *orderStream) releaseResults(sent []placementResult) {
+func (s *orderStream) releaseResults(sent []queuedResult) {
 	sentBytes := 0
 	for index := range sent {
 		batch := sent[index].batch
 		sentBytes += batch.resultCost
-		if batch.sentCount++; batch.sentCount == len(batch.orders) {
+		if batch.sentCount++; batch.sentCount == len(batch.spans) {
 			batch.memory.Release()
 		}
 	}

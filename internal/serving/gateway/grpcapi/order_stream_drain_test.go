@@ -42,7 +42,14 @@ func (s *channelStream) readMessage(int) (mem.Buffer, error) { return mem.SliceB
 func (s *channelStream) Context() context.Context { return s.ctx }
 
 func (s *channelStream) SendMsg(message any) error {
-	response := message.(*jorvikv1.PlaceOrdersResponse)
+	encoded, err := jorvikv1.Codec{}.Marshal(message)
+	if err != nil {
+		return err
+	}
+	response := new(jorvikv1.PlaceOrdersResponse)
+	if err := response.UnmarshalVT(encoded.Materialize()); err != nil {
+		return err
+	}
 	if s.resultCount += len(response.Results); response.Draining {
 		s.noticeCount++
 	}

@@ -3,6 +3,7 @@ package grpcapi
 import (
 	"context"
 	"io"
+	"iter"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/mem"
 
+	"github.com/jorvik-market/jorvik/internal/kv/txn"
 	"github.com/jorvik-market/jorvik/internal/orders/order"
 	"github.com/jorvik-market/jorvik/internal/serving/gateway/budget"
 )
@@ -37,6 +39,12 @@ type idleCoordinator struct{ order.Coordinator }
 
 func (idleCoordinator) IsOverloaded() bool { return false }
 
+func (idleCoordinator) SubmitSequence(_ int, transactions iter.Seq[*txn.Transaction]) {
+	for range transactions {
+		panic("an idle coordinator has got a transaction")
+	}
+}
+
 func TestStreamStopsReadingWhileItsClientDoesNot(t *testing.T) {
 	for _, capacity := range []int64{1 << 30, 32 << 20, 1 << 20} {
 		synctest.Test(t, func(t *testing.T) {
@@ -48,7 +56,7 @@ func TestStreamStopsReadingWhileItsClientDoesNot(t *testing.T) {
 			go func() { ended <- stream.serve() }()
 			synctest.Wait()
 			blockedCount := client.receivedCount.Load()
-			if batchCost := measureBatch(client.message, maxBatchCost).cost; capacity/2 > maxStreamBacklogBytes {
+			if batchCost := measureFirstBatch(t, client.message, maxBatchCost).cost; capacity/2 > maxStreamBacklogBytes {
 				require.Greater(t, stream.backlogBytes, maxStreamBacklogBytes)
 			} else {
 				require.LessOrEqual(t, pool.GetUsage().UsedBytes, max(capacity/2, batchCost))

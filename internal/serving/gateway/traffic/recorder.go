@@ -26,10 +26,11 @@ const (
 	hotItemCount        = 10
 )
 
-type resultKind int
+// ResultKind is the label under which an answer is counted.
+type ResultKind uint8
 
 const (
-	resultCommitted resultKind = iota
+	resultCommitted ResultKind = iota
 	resultRejected
 	resultAborted
 	resultUnknown
@@ -134,6 +135,10 @@ type Tally struct {
 	answeredAt     time.Time
 	samplingPeriod int64
 	counts         answerCounts
+	// latency and bucket are those of the last answer, which was received at receivedAt.
+	receivedAt time.Time
+	latency    float64
+	bucket     int
 }
 
 // BeginTally returns an empty tally of answers that are sent now.
@@ -141,23 +146,22 @@ func (r *Recorder) BeginTally() Tally {
 	return Tally{recorder: r, answeredAt: time.Now(), samplingPeriod: r.samplingPeriod.Load()}
 }
 
-// AddAnswer records the outcome of request, or else its error.
-func (t *Tally) AddAnswer(request *jorvikv1.PlaceOrderRequest, receivedAt time.Time, outcome jorvikv1.OutcomeStatus, err error) {
-	kind := classifyResult(outcome, err)
+// AddAnswer records an answer, and reports whether the caller must pass its request to SampleItems.
+func (t *Tally) AddAnswer(kind ResultKind, receivedAt time.Time) (isSampled bool) {
 	t.counts.results[kind]++
 	if kind == resultInvalid {
-		return
-	}
-	// A fixed period would miss the items of a periodic workload.
-	if rand.N(t.samplingPeriod) == 0 {
-		t.recorder.sampleItems(request)
+		return false
 	}
 	if kind != resultRefused {
-		latency := t.answeredAt.Sub(receivedAt).Seconds()
-		bucket, _ := slices.BinarySearch(latencyBounds[:], latency)
-		t.counts.latencies[bucket]++
-		t.counts.latencySeconds += latency
+		if !receivedAt.Equal(t.receivedAt) {
+			t.receivedAt, t.latency = receivedAt, t.answeredAt.Sub(receivedAt).Seconds()
+			t.bucket, _ = slices.BinarySearch(latencyBounds[:], t.latency)
+		}
+		t.counts.latencies[t.bucket]++
+		t.counts.latencySeconds += t.latency
 	}
+	// A fixed period would miss the items of a periodic workload.
+	return rand.N(t.samplingPeriod) == 0
 }
 
 // Commit adds the answers to the recorder. It must be called once.
@@ -187,7 +191,8 @@ func (r *Recorder) takeCounts() (counts answerCounts) {
 	return counts
 }
 
-func classifyResult(outcome jorvikv1.OutcomeStatus, err error) resultKind {
+// ClassifyResult returns the kind of outcome, or else that of err.
+func ClassifyResult(outcome jorvikv1.OutcomeStatus, err error) ResultKind {
 	switch outcome {
 	case jorvikv1.OutcomeStatus_OUTCOME_STATUS_COMMITTED:
 		return resultCommitted
@@ -206,7 +211,8 @@ func classifyResult(outcome jorvikv1.OutcomeStatus, err error) resultKind {
 	}
 }
 
-func (r *Recorder) sampleItems(request *jorvikv1.PlaceOrderRequest) {
+// SampleItems counts the items of a request that AddAnswer has selected.
+func (r *Recorder) SampleItems(request *jorvikv1.PlaceOrderRequest) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, line := range request.Lines {

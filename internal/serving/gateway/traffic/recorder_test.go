@@ -12,14 +12,20 @@ import (
 	"github.com/jorvik-market/jorvik/internal/orders/order"
 )
 
+func addAnswer(tally *Tally, request *jorvikv1.PlaceOrderRequest, receivedAt time.Time, outcome jorvikv1.OutcomeStatus, err error) {
+	if tally.AddAnswer(ClassifyResult(outcome, err), receivedAt) {
+		tally.recorder.SampleItems(request)
+	}
+}
+
 func TestTrafficReportRanksItemsAndEstimatesLatency(t *testing.T) {
 	recorder := NewRecorder()
 	tally, receivedAt := recorder.BeginTally(), time.Now().Add(-11*time.Second)
 	for range 60 {
-		tally.AddAnswer(newItemOrder("lamp"), receivedAt, jorvikv1.OutcomeStatus_OUTCOME_STATUS_COMMITTED, nil)
+		addAnswer(&tally, newItemOrder("lamp"), receivedAt, jorvikv1.OutcomeStatus_OUTCOME_STATUS_COMMITTED, nil)
 	}
 	for index := range 40 {
-		tally.AddAnswer(newItemOrder(fmt.Sprint("item-", index)), receivedAt, 0, order.ErrOverloaded)
+		addAnswer(&tally, newItemOrder(fmt.Sprint("item-", index)), receivedAt, 0, order.ErrOverloaded)
 	}
 	tally.Commit()
 	recorder.CloseSample(recorder.sampleStart.Add(2 * time.Second))
@@ -50,7 +56,7 @@ func TestInvalidItemOfARefusedOrderIsNoHotItem(t *testing.T) {
 	recorder := NewRecorder()
 	tally := recorder.BeginTally()
 	for _, itemID := range []string{"lamp", ""} {
-		tally.AddAnswer(newItemOrder(itemID), time.Now(), 0, order.ErrOverloaded)
+		addAnswer(&tally, newItemOrder(itemID), time.Now(), 0, order.ErrOverloaded)
 	}
 	tally.Commit()
 	recorder.CloseSample(time.Now())
