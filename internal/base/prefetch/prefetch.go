@@ -38,6 +38,11 @@ func Bytes(data []byte) {
 	}
 }
 
+// Index prefetches the first cache line of elements[index], which need not exist.
+func Index[T any](elements []T, index int) {
+	prefetchRange(uintptr(unsafe.Pointer(unsafe.SliceData(elements)))+uintptr(index)*unsafe.Sizeof(elements[0]), 1)
+}
+
 // Element prefetches *pointers[index], if there is such an index.
 func Element[T any](pointers []*T, index int) {
 	if uint(index) < uint(len(pointers)) {

@@ -46,7 +46,7 @@ func (s *State) visitInMemory(key []byte, hash uint64, visit func(storage.Cell) 
 
 // loadResident gives row its latest cell, if that is resident. It is all that a counter needs.
 func (s *State) loadResident(row *Row) {
-	if cell, isFound := s.findResident(row.key, row.hash); isFound {
+	if cell, isFound := s.findResident(row.key); isFound {
 		needsMore, err := row.addCell(cell)
 		row.hasLatest, row.isLoaded = err == nil, err == nil && !needsMore
 	}
@@ -74,7 +74,7 @@ func (s *State) mayBeBuffered(hash uint64) bool {
 // ReadInMemory returns the row of key at snapshotTS as Reader.Read does, unless that needs the disk.
 func (s *State) ReadInMemory(key []byte, snapshotTS keyspace.Timestamp) (row kv.Row, isKnown bool) {
 	hash := hashKey(key)
-	if cell, isFound := s.findResident(key, hash); isFound {
+	if cell, isFound := s.findResident(key); isFound {
 		if needsMore, err := addCellAt(&row, cell, snapshotTS); err == nil && (!needsMore || row.Kind == kv.RowValue) {
 			return row, true
 		}

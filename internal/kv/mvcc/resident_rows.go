@@ -30,8 +30,7 @@ type residentRows struct {
 	checkpointID            CheckpointID
 	finishedCheckpointCount int
 
-	// The first changeCount of groupKeys and changes are queued. Between entries, groupKeys is scratch space.
-	groupKeys   [groupSize]resident.Key
+	// The first changeCount of changes are queued.
 	changes     [groupSize]residentChange
 	changeCount int
 }
@@ -56,7 +55,7 @@ func (r *residentRows) mayBeResident(key []byte) bool {
 
 // residentChange is a queued change of the table. A nil value deletes the key.
 type residentChange struct {
-	value []byte
+	key, value []byte
 	// commitTS is zero for a counter.
 	commitTS keyspace.Timestamp
 }
@@ -68,7 +67,8 @@ func (s *State) queueResident(key, value []byte, commitTS keyspace.Timestamp) {
 		return
 	}
 	change := &s.changes[s.changeCount]
-	s.groupKeys[s.changeCount].Bytes, s.groupKeys[s.changeCount].Hash, change.value, change.commitTS = key, hashKey(key), value, commitTS
+	change.key, change.value, change.commitTS = key, value, commitTS
+	s.table.QueuePrefetch(key)
 	if s.changeCount++; s.changeCount == groupSize {
 		s.flushResident()
 	}
@@ -102,16 +102,16 @@ func (s *State) flushResident() {
 	if s.changeCount == 0 {
 		return
 	}
-	s.table.Prefetch(s.groupKeys[:s.changeCount])
-	for i, key := range s.groupKeys[:s.changeCount] {
+	s.table.Prefetch()
+	for i := range s.changeCount {
 		switch change := &s.changes[i]; {
 		case change.value == nil:
-			s.table.Delete(key)
+			s.table.Delete(change.key)
 		case change.commitTS == 0:
-			s.table.Put(key, change.value)
+			s.table.Put(change.key, change.value)
 		default:
 			s.scratch = wire.AppendUint64(append(s.scratch[:0], change.value...), change.commitTS)
-			s.table.Put(key, s.scratch)
+			s.table.Put(change.key, s.scratch)
 		}
 	}
 	s.changeCount = 0
@@ -133,11 +133,11 @@ func getResidentValue(cell storage.Cell, isResident kv.ResidencyFunc) []byte {
 }
 
 // findResident returns the latest cell of key, without a counter's deltas. It is valid until the next Apply.
-func (s *State) findResident(key []byte, hash uint64) (cell storage.Cell, isFound bool) {
+func (s *State) findResident(key []byte) (cell storage.Cell, isFound bool) {
 	if !s.mayBeResident(key) {
 		return cell, false
 	}
-	if cell.Value, isFound = s.table.Get(resident.Key{Bytes: key, Hash: hash}); getCellKind(cell) == cellVersion {
+	if cell.Value, isFound = s.table.Get(key); getCellKind(cell) == cellVersion {
 		end := len(cell.Value) - versionSize
 		cell.Value, cell.Version = cell.Value[:end], binary.LittleEndian.Uint64(cell.Value[end:])
 	}

@@ -33,7 +33,7 @@ func loadAllResident(h *harness) {
 func countResident(state *State, keyCount int) (count int) {
 	for i := range keyCount {
 		if key := makeKey(fmt.Sprint(i)); state.keys.Contains(keyspace.GetPosition(key)) {
-			if _, isFound := state.findResident(key, hashKey(key)); isFound {
+			if _, isFound := state.findResident(key); isFound {
 				count++
 			}
 		}
@@ -71,7 +71,7 @@ func TestLoadDoesNotRestoreARowThatHasChanged(t *testing.T) {
 			afterChange(h)
 			h.state.FinishResidentLoad(load)
 			loadAllResident(h)
-			_, isFound := h.state.findResident(ruleKey, hashKey(ruleKey))
+			_, isFound := h.state.findResident(ruleKey)
 			require.False(t, isFound)
 		})
 	}

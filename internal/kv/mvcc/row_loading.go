@@ -4,7 +4,6 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/prefetch"
 	"github.com/jorvik-market/jorvik/internal/kv"
-	"github.com/jorvik-market/jorvik/internal/kv/resident"
 )
 
 // GroupSize is the most commands that Prefetch takes.
@@ -18,20 +17,19 @@ func (e *Evaluator) Prefetch(commands []*kv.Command, hashes *[GroupSize]uint64) 
 		e.rows.prefetchSlot(hashes[i])
 	}
 	var rows [GroupSize]*Row
-	residentKeys := e.state.groupKeys[:0]
 	for i, command := range commands {
 		switch rows[i], _ = e.rows.findCandidate(hashes[i], uint32(hashes[i])); {
 		case rows[i] != nil:
 			prefetch.Object(rows[i])
 		case command.Kind == kv.InsertDependent || !e.state.keys.Contains(keyspace.GetPosition(command.Key)):
 		case e.state.mayBeResident(command.Key):
-			residentKeys = append(residentKeys, resident.Key{Bytes: command.Key, Hash: hashes[i]})
+			e.state.table.QueuePrefetch(command.Key)
 		default:
 			e.state.prefetchLookup(command.Key, hashes[i])
 		}
 	}
-	if len(residentKeys) > 0 {
-		e.state.table.Prefetch(residentKeys)
+	if e.state.table != nil {
+		e.state.table.Prefetch()
 	}
 	for i, row := range rows[:len(commands)] {
 		if row == nil {

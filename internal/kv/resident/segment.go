@@ -1,139 +1,137 @@
 package resident
 
 import (
-	"bytes"
-	"math"
-	"math/bits"
-
-	"github.com/cespare/xxhash/v2"
-
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/prefetch"
 )
 
 const (
-	maxFieldSize    = math.MaxUint8
-	entryHeaderSize = 2
-	// typicalEntrySize is how much of an entry is prefetched.
-	typicalEntrySize = 40
-
-	// An index slot is the top 8 bits of a key's hash, and its entry's offset plus one. Zero is empty.
-	offsetBits    = 24
-	offsetMask    = 1<<offsetBits - 1
-	maxArenaSize  = offsetMask
-	deletedSlot   = 1 << offsetBits
-	indexSlotSize = 4
+	// A segment grows above maxUnitsPerBucket, and shrinks below minUnitsPerBucket. It then has targetUnitsPerBucket.
+	maxUnitsPerBucket    = unitsPerBucket * 5 / 6
+	targetUnitsPerBucket = maxUnitsPerBucket * 4 / 5
+	minUnitsPerBucket    = targetUnitsPerBucket / 4
+	// maxProbeCount bounds a lookup. The table lacks the keys that collide beyond it.
+	maxProbeCount = 64
 )
 
-// entry starts with a key's size and a value's size, one byte each, followed by the two.
-type entry []byte
-
-func (e entry) getKey() []byte { return e[entryHeaderSize : entryHeaderSize+int(e[0])] }
-
-func (e entry) getValue() []byte { return e[entryHeaderSize+int(e[0]) : e.getSize()] }
-
-func (e entry) getSize() int { return entryHeaderSize + int(e[0]) + int(e[1]) }
-
-// segment is an open-addressing index over an append-only arena of entries. It fills one cache line.
+// segment is a hash table of buckets with linear probing.
 type segment struct {
-	index []uint32
-	arena []byte
-	// usedSlotCount counts the deleted slots too.
-	usedSlotCount, deletedSlotCount int32
-	deletedBytes                    int
+	buckets []bucket
+	// usedUnitCount sums computeWeight over the entries.
+	usedUnitCount int
 }
 
-func getTag(hash uint64) uint32 { return uint32(hash>>32) &^ offsetMask }
+// computeWeight returns the share of a bucket, in units, that each of its entries takes if all have unitCount.
+func computeWeight(unitCount int) int {
+	entryCount := min(unitsPerBucket/uint32(unitCount), entriesPerBucket)
+	return int((unitsPerBucket + entryCount - 1) / entryCount)
+}
 
-func (s *segment) getEntry(slot uint32) entry { return s.arena[slot&offsetMask-1:] }
+// getTag returns the lowest byte of the key's position.
+func getTag(key []byte) byte { return key[keyspace.PrefixSize-1] }
 
-func (s *segment) getMemorySize() int64 { return int64(indexSlotSize*len(s.index) + cap(s.arena)) }
+// getHomeIndex scatters the positions, because a load adds them in ascending order.
+func (s *segment) getHomeIndex(position keyspace.Position) int {
+	return int(uint64(uint32(position)*0x9e3779b1) * uint64(len(s.buckets)) >> 32)
+}
 
-// findCandidate returns the first slot with the tag of hash from probe on, or nil, and the probe after it.
-func (s *segment) findCandidate(hash, probe uint64) (slot *uint32, nextProbe uint64) {
-	for tag, mask := getTag(hash), uint64(len(s.index)-1); len(s.index) > 0 && s.index[probe&mask] != 0; probe++ {
-		// The difference is 1 to offsetMask only for an undeleted slot with that tag.
-		if slot := &s.index[probe&mask]; *slot-tag-1 < offsetMask {
-			return slot, probe + 1
+func (s *segment) getNextIndex(index int) int {
+	if index++; index == len(s.buckets) {
+		return 0
+	}
+	return index
+}
+
+// prefetchEntry starts loading the entry that has tag in a bucket, and reports whether it may be in a later one.
+func (s *segment) prefetchEntry(bucketIndex int, tag byte) (mayBeLater bool) {
+	if len(s.buckets) == 0 {
+		return false
+	}
+	probed := &s.buckets[bucketIndex]
+	index := probed.findTag(tag, 0)
+	if index >= 0 {
+		found := probed.getEntry(index)
+		prefetch.Bytes(found[:min(len(found), typicalEntrySize)])
+	}
+	return index < 0 && probed.overflowCount > 0
+}
+
+// findKey returns the bucket that has key and the index of its entry, or nil.
+func (s *segment) findKey(key []byte) (found *bucket, entryIndex int) {
+	index := s.getHomeIndex(keyspace.GetPosition(key))
+	for range min(len(s.buckets), maxProbeCount) {
+		found = &s.buckets[index]
+		if entryIndex = found.findKey(key); entryIndex >= 0 {
+			return found, entryIndex
 		}
+		if found.overflowCount == 0 {
+			break
+		}
+		index = s.getNextIndex(index)
 	}
 	return nil, 0
 }
 
-func (s *segment) prefetchEntry(hash uint64) {
-	if slot, _ := s.findCandidate(hash, hash); slot != nil {
-		found := s.getEntry(*slot)
-		prefetch.Bytes(found[:min(len(found), typicalEntrySize)])
+// countOverflow adds difference to the overflowCount of the buckets that key has passed on its way to owner.
+func (s *segment) countOverflow(key []byte, owner *bucket, difference int16) {
+	for index := s.getHomeIndex(keyspace.GetPosition(key)); &s.buckets[index] != owner; index = s.getNextIndex(index) {
+		s.buckets[index].overflowCount += uint16(difference)
 	}
 }
 
-// findSlot returns the slot of key, or nil.
-func (s *segment) findSlot(key Key) *uint32 {
-	slot, probe := s.findCandidate(key.Hash, key.Hash)
-	for slot != nil && !bytes.Equal(s.getEntry(*slot).getKey(), key.Bytes) {
-		slot, probe = s.findCandidate(key.Hash, probe)
-	}
-	return slot
-}
-
-// removeSlot deletes an entry, and compacts the segment once half of its arena is deleted.
-func (s *segment) removeSlot(slot *uint32, budget *Budget) {
-	s.deletedBytes += s.getEntry(*slot).getSize()
-	s.deletedSlotCount++
-	if *slot = deletedSlot; 2*s.deletedBytes > len(s.arena) {
-		s.replace(s.copyEntries(nil, budget), budget)
+// removeEntry takes a result of findKey.
+func (s *segment) removeEntry(key []byte, owner *bucket, entryIndex int, budget *Budget) {
+	s.usedUnitCount -= computeWeight(owner.getEntry(entryIndex).countUnits())
+	s.countOverflow(key, owner, -1)
+	if owner.removeEntry(entryIndex); len(s.buckets) > 1 && s.usedUnitCount < minUnitsPerBucket*len(s.buckets) {
+		s.replace(s.copyEntries(nil, 0, budget), budget)
 	}
 }
 
 // addEntry adds a key that the segment lacks, unless that needs memory beyond the budget.
-func (s *segment) addEntry(key Key, value []byte, budget *Budget) {
-	size := entryHeaderSize + len(key.Bytes) + len(value)
-	isIndexFull, isArenaFull := 4*int(s.usedSlotCount+1) > 3*len(s.index), len(s.arena)+size > cap(s.arena)
-	if (isIndexFull || isArenaFull) && budget.IsSpent() || len(s.arena)+size > maxArenaSize {
+func (s *segment) addEntry(key, value []byte, budget *Budget) {
+	weight := computeWeight(countUnits(len(key), len(value)))
+	if s.usedUnitCount+weight <= maxUnitsPerBucket*len(s.buckets) && s.tryAdd(key, value) {
 		return
 	}
-	if isIndexFull {
-		s.replace(s.copyEntries(nil, budget), budget)
+	// Long entries can leave no bucket with room in a segment that is only half full.
+	if !budget.IsSpent() && 2*(s.usedUnitCount+weight) > targetUnitsPerBucket*len(s.buckets) {
+		s.replace(s.copyEntries(nil, max(weight, targetUnitsPerBucket*(len(s.buckets)+1)-s.usedUnitCount), budget), budget)
+		s.tryAdd(key, value)
 	}
-	if len(s.arena)+size > cap(s.arena) {
-		formerCapacity := cap(s.arena)
-		s.arena = append(make([]byte, 0, len(s.arena)*5/4+size), s.arena...)
-		budget.usedBytes.Add(int64(cap(s.arena) - formerCapacity))
-	}
-	s.appendEntry(key, value)
 }
 
-func (s *segment) appendEntry(key Key, value []byte) {
-	probe, mask := key.Hash, uint64(len(s.index)-1)
-	for s.index[probe&mask] != 0 {
-		probe++
+func (s *segment) tryAdd(key, value []byte) bool {
+	index := s.getHomeIndex(keyspace.GetPosition(key))
+	for range min(len(s.buckets), maxProbeCount) {
+		if owner := &s.buckets[index]; owner.tryAdd(key, value) {
+			s.countOverflow(key, owner, 1)
+			s.usedUnitCount += computeWeight(countUnits(len(key), len(value)))
+			return true
+		}
+		index = s.getNextIndex(index)
 	}
-	s.index[probe&mask] = getTag(key.Hash) | uint32(len(s.arena)+1)
-	s.arena = append(append(append(s.arena, byte(len(key.Bytes)), byte(len(value))), key.Bytes...), value...)
-	s.usedSlotCount++
+	return false
 }
 
-// copyEntries returns a compact segment with the entries that isSelected accepts, or all if it is nil.
-// Its index has room for a quarter more.
-func (s *segment) copyEntries(isSelected func(key []byte) bool, budget *Budget) segment {
-	entryCount := int(s.usedSlotCount - s.deletedSlotCount)
-	copied := segment{
-		index: make([]uint32, 1<<bits.Len(uint(entryCount*5/3+1))),
-		arena: make([]byte, 0, len(s.arena)-s.deletedBytes),
-	}
-	for _, slot := range s.index {
-		if slot&offsetMask == 0 {
-			continue
-		}
-		if found := s.getEntry(slot); isSelected == nil || isSelected(found.getKey()) {
-			copied.appendEntry(Key{found.getKey(), xxhash.Sum64(found.getKey())}, found.getValue())
+// copyEntries returns a segment with the entries that isSelected accepts, or all if it is nil. Its size
+// is that for all entries and for spareUnitCount further units.
+func (s *segment) copyEntries(isSelected func(key []byte) bool, spareUnitCount int, budget *Budget) segment {
+	bucketCount := (s.usedUnitCount + spareUnitCount + targetUnitsPerBucket - 1) / targetUnitsPerBucket
+	copied := segment{buckets: make([]bucket, bucketCount)}
+	for i := range s.buckets {
+		for index := range int(s.buckets[i].entryCount) {
+			if found := s.buckets[i].getEntry(index); isSelected == nil || isSelected(found.getKey()) {
+				copied.tryAdd(found.getKey(), found.getValue())
+			}
 		}
 	}
-	budget.usedBytes.Add(copied.getMemorySize())
+	budget.usedBytes.Add(int64(bucketCount) * bucketSize)
 	return copied
 }
 
 // replace releases the segment's memory. That of next must already count against budget.
 func (s *segment) replace(next segment, budget *Budget) {
-	budget.usedBytes.Add(-s.getMemorySize())
+	budget.usedBytes.Add(-int64(len(s.buckets)) * bucketSize)
 	*s = next
 }

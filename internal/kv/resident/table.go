@@ -6,6 +6,7 @@ package resident
 
 import (
 	"math/bits"
+	"slices"
 	"sync/atomic"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
@@ -14,9 +15,12 @@ import (
 
 const (
 	// A key's table has one segment per bytesPerSegment of the budget, up to 1 << maxSegmentBits.
-	bytesPerSegment = 64 << 10
+	bytesPerSegment = 16 << 20
 	maxSegmentBits  = 14
 	positionBits    = 32
+	// typicalEntrySize is how much of an entry is prefetched.
+	typicalEntrySize        = 40
+	maxPrefetchedProbeCount = 2
 )
 
 // Budget is the memory that the tables of one process share. It is safe for concurrent use.
@@ -34,12 +38,6 @@ func (b *Budget) GetUsedBytes() int64 { return b.usedBytes.Load() }
 // IsSpent reports whether the tables refuse to grow.
 func (b *Budget) IsSpent() bool { return b.usedBytes.Load() >= b.limitBytes }
 
-// Key is a key and its xxhash.Sum64.
-type Key struct {
-	Bytes []byte
-	Hash  uint64
-}
-
 // Table maps the keys of one range to short values. It is not safe for concurrent use.
 type Table struct {
 	budget *Budget
@@ -48,6 +46,7 @@ type Table struct {
 	shift        uint8
 	firstSegment uint64
 	segments     []segment
+	probes       []probe
 }
 
 // NewTable returns an empty table for the keys in a range, which must not be empty.
@@ -63,50 +62,65 @@ func (t *Table) getSegment(key []byte) *segment {
 	return &t.segments[uint64(keyspace.GetPosition(key))>>t.shift-t.firstSegment]
 }
 
-// Prefetch loads the entries of keys into the CPU cache, so that their cache misses overlap.
-func (t *Table) Prefetch(keys []Key) {
-	for i := range keys {
-		prefetch.Object(t.getSegment(keys[i].Bytes))
+// probe is the state of a lookup that is being prefetched.
+type probe struct {
+	segment     *segment
+	position    keyspace.Position
+	bucketIndex int
+}
+
+// QueuePrefetch selects key for the next Prefetch.
+func (t *Table) QueuePrefetch(key []byte) {
+	t.probes = append(t.probes, probe{segment: t.getSegment(key), position: keyspace.GetPosition(key)})
+}
+
+// Prefetch loads the entries of the queued keys into the CPU cache. A prefetch stalls the processor until its
+// address is translated, so only those of one short loop overlap.
+func (t *Table) Prefetch() {
+	pending := t.probes
+	for i := range pending {
+		pending[i].bucketIndex = pending[i].segment.getHomeIndex(pending[i].position)
 	}
-	for i := range keys {
-		if s := t.getSegment(keys[i].Bytes); len(s.index) > 0 {
-			prefetch.Object(&s.index[keys[i].Hash&uint64(len(s.index)-1)])
+	for range maxPrefetchedProbeCount {
+		for _, p := range pending {
+			prefetch.Index(p.segment.buckets, p.bucketIndex)
+		}
+		pending = slices.DeleteFunc(pending, func(p probe) bool { return !p.segment.prefetchEntry(p.bucketIndex, byte(p.position)) })
+		for i := range pending {
+			pending[i].bucketIndex = pending[i].segment.getNextIndex(pending[i].bucketIndex)
 		}
 	}
-	for i := range keys {
-		t.getSegment(keys[i].Bytes).prefetchEntry(keys[i].Hash)
-	}
+	t.probes = t.probes[:0]
 }
 
 // Get returns the value of key, which is valid until the table changes.
-func (t *Table) Get(key Key) (value []byte, isFound bool) {
-	s := t.getSegment(key.Bytes)
-	if slot := s.findSlot(key); slot != nil {
-		return s.getEntry(*slot).getValue(), true
+func (t *Table) Get(key []byte) (value []byte, isFound bool) {
+	if owner, index := t.getSegment(key).findKey(key); owner != nil {
+		return owner.getEntry(index).getValue(), true
 	}
 	return nil, false
 }
 
 // Put sets the value of key. If that does not fit, the table lacks key afterwards.
-func (t *Table) Put(key Key, value []byte) {
-	s := t.getSegment(key.Bytes)
-	if slot := s.findSlot(key); slot != nil {
-		if former := s.getEntry(*slot).getValue(); len(former) == len(value) {
-			copy(former, value)
+func (t *Table) Put(key, value []byte) {
+	s, isSmall := t.getSegment(key), len(key) <= maxFieldSize && len(value) <= maxFieldSize
+	if owner, index := s.findKey(key); owner != nil {
+		if former := owner.getEntry(index); isSmall && former.countUnits() == countUnits(len(key), len(value)) {
+			former.setValue(value)
 			return
 		}
-		s.removeSlot(slot, t.budget)
+		s.removeEntry(key, owner, index, t.budget)
 	}
-	if len(key.Bytes) <= maxFieldSize && len(value) <= maxFieldSize {
+	if isSmall {
 		s.addEntry(key, value, t.budget)
 	}
 }
 
 // Delete removes key, if the table has it.
-func (t *Table) Delete(key Key) {
-	s := t.getSegment(key.Bytes)
-	if slot := s.findSlot(key); slot != nil {
-		s.removeSlot(slot, t.budget)
+func (t *Table) Delete(key []byte) {
+	s := t.getSegment(key)
+	if owner, index := s.findKey(key); owner != nil {
+		s.removeEntry(key, owner, index, t.budget)
 	}
 }
 
@@ -121,8 +135,8 @@ func (t *Table) MoveRange(keys keyspace.Range) *Table {
 			continue
 		}
 		isMoved := func(key []byte) bool { return keys.Contains(keyspace.GetPosition(key)) }
-		moved.segments[i] = source.copyEntries(isMoved, t.budget)
-		source.replace(source.copyEntries(func(key []byte) bool { return !isMoved(key) }, t.budget), t.budget)
+		moved.segments[i] = source.copyEntries(isMoved, 0, t.budget)
+		source.replace(source.copyEntries(func(key []byte) bool { return !isMoved(key) }, 0, t.budget), t.budget)
 	}
 	return moved
 }

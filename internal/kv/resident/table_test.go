@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
@@ -14,10 +14,9 @@ import (
 
 const testTable keyspace.Table = 3
 
-func makeKey(number int) Key {
+func makeKey(number int) []byte {
 	identifier := fmt.Sprint("shopper-", number)
-	key := append(keyspace.AppendPrefix(nil, testTable, identifier), identifier...)
-	return Key{key, xxhash.Sum64(key)}
+	return append(keyspace.AppendPrefix(nil, testTable, identifier), identifier...)
 }
 
 // applyRandomChanges returns the last value of each key number that has one.
@@ -28,7 +27,7 @@ func applyRandomChanges(table *Table, keyCount int) map[int][]byte {
 			table.Delete(makeKey(number))
 			delete(expected, number)
 		} else {
-			expected[number] = bytes.Repeat([]byte{byte(step)}, random.IntN(3))
+			expected[number] = bytes.Repeat([]byte{byte(step)}, random.IntN(9))
 			table.Put(makeKey(number), expected[number])
 		}
 	}
@@ -37,11 +36,12 @@ func applyRandomChanges(table *Table, keyCount int) map[int][]byte {
 
 func TestTableAgreesWithAMap(t *testing.T) {
 	const keyCount = 20_000
-	budget := NewBudget(4 << 20)
+	budget := NewBudget(256 << 20)
 	table := NewTable(testTable.Range(), budget)
 	expected := applyRandomChanges(table, keyCount)
 	for number := range keyCount {
-		table.Prefetch([]Key{makeKey(number)})
+		table.QueuePrefetch(makeKey(number))
+		table.Prefetch()
 		actual, isFound := table.Get(makeKey(number))
 		require.Equal(t, expected[number] != nil, isFound, "key %d", number)
 		require.Equal(t, expected[number], actual, "key %d", number)
@@ -74,17 +74,54 @@ func TestOversizedValueRemovesItsKey(t *testing.T) {
 	require.False(t, isFound)
 }
 
-func TestKeysWithEqualHashesStayApart(t *testing.T) {
+func TestKeysWithEqualPositionsStayApart(t *testing.T) {
 	table := NewTable(testTable.Range(), NewBudget(1<<20))
 	present := makeKey(1)
 	table.Put(present, []byte("value"))
-	_, isFound := table.Get(Key{append(bytes.Clone(present.Bytes), 'x'), present.Hash})
+	_, isFound := table.Get(append(bytes.Clone(present), 'x'))
 	require.False(t, isFound)
+}
+
+func TestAscendingKeysOfAnySizeAllStay(t *testing.T) {
+	for _, valueSize := range []int{0, 13, 120, maxFieldSize} {
+		keys, value := make([][]byte, 50_000), make([]byte, valueSize)
+		for number := range keys {
+			keys[number] = makeKey(number)
+		}
+		slices.SortFunc(keys, bytes.Compare)
+		budget := NewBudget(256 << 20)
+		table := NewTable(testTable.Range(), budget)
+		for _, key := range keys {
+			table.Put(key, value)
+		}
+		fullSize := budget.GetUsedBytes()
+		for _, key := range keys {
+			_, isFound := table.Get(key)
+			require.True(t, isFound, "key %q with a value of %d bytes", key, valueSize)
+			table.Delete(key)
+		}
+		require.Less(t, budget.GetUsedBytes(), fullSize/50)
+	}
+}
+
+func TestCollidingKeysTakeBoundedMemory(t *testing.T) {
+	budget := NewBudget(1 << 30)
+	table, foundCount := NewTable(testTable.Range(), budget), 0
+	for number := range 5000 {
+		key := fmt.Append(makeKey(1), number)
+		table.Put(key, key)
+		if actual, isFound := table.Get(key); isFound {
+			require.Equal(t, key, actual)
+			foundCount++
+		}
+	}
+	require.Greater(t, foundCount, 500)
+	require.Less(t, budget.GetUsedBytes(), int64(4*maxProbeCount*bucketSize))
 }
 
 func TestMoveRangeDividesTheEntries(t *testing.T) {
 	const keyCount = 20_000
-	budget, all := NewBudget(4<<20), testTable.Range()
+	budget, all := NewBudget(256<<20), testTable.Range()
 	source := NewTable(all, budget)
 	expected := applyRandomChanges(source, keyCount)
 	middle := all.Start + 0x5555_5555 // No segment starts here.
@@ -92,7 +129,7 @@ func TestMoveRangeDividesTheEntries(t *testing.T) {
 	upper := source.MoveRange(keyspace.Range{Start: middle, End: all.End})
 	for number := range keyCount {
 		key, owner := makeKey(number), upper
-		if keyspace.GetPosition(key.Bytes) < middle {
+		if keyspace.GetPosition(key) < middle {
 			owner = lower
 		}
 		actual, _ := owner.Get(key)
@@ -114,12 +151,15 @@ func BenchmarkUpdate(b *testing.B) {
 	for number := range keyCount {
 		table.Put(makeKey(number), value)
 	}
-	keys := make([]Key, 1<<20)
+	keys := make([][]byte, 1<<20)
 	for i := range keys {
 		keys[i] = makeKey(rand.IntN(keyCount))
 	}
 	for offset := 0; b.Loop(); offset = (offset + groupSize) % len(keys) {
-		table.Prefetch(keys[offset : offset+groupSize])
+		for _, key := range keys[offset : offset+groupSize] {
+			table.QueuePrefetch(key)
+		}
+		table.Prefetch()
 		for _, key := range keys[offset : offset+groupSize] {
 			table.Put(key, value)
 		}
