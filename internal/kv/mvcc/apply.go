@@ -4,9 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"slices"
-
-	"github.com/klauspost/compress/s2"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/prefetch"
@@ -14,36 +11,13 @@ import (
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
 
-// proposalPrefix starts a proposal of format 4. Those of earlier formats start with their size, which is not zero.
-var proposalPrefix = []byte{0, 4}
-
-// EncodeProposal returns the Raft proposal of an entry, in the memory of buffer. Compression shortens
-// what every replica receives and logs (journal/disk-bandwidth.md).
-func EncodeProposal(buffer, entry []byte) []byte {
-	buffer = slices.Grow(append(buffer[:0], proposalPrefix...), s2.MaxEncodedLen(len(entry)))
-	return buffer[:len(buffer)+len(s2.Encode(buffer[len(buffer):cap(buffer)], entry))]
-}
-
-// ApplyProposal applies a proposal of any format, and returns the size of its entry.
-func (s *State) ApplyProposal(proposal []byte) (entrySize int) {
-	compressed, isCurrent := bytes.CutPrefix(proposal, proposalPrefix)
-	entry, err := s2.Decode(nil, compressed)
-	if err != nil {
-		panic(fmt.Sprintf("proposal of %d bytes for range %v: %v", len(proposal), s.keys, err))
-	}
-	if isCurrent {
-		s.Apply(entry)
-	} else {
-		s.finishEntry(s.applyVersion3(entry))
-	}
-	return len(entry)
-}
-
-// Apply applies one entry made by an Evaluator, and keeps slices of it.
+// Apply applies one entry made by an Evaluator. It keeps no slice of it.
 func (s *State) Apply(entry []byte) {
 	locks, others := splitEntry(entry)
 	for previous := (lockContext{}); locks.Len() > 0; {
-		s.locks.add(readDifference(&locks, &previous.slot)).decode(&locks, &previous)
+		lock, arena := s.locks.addWithArena(readDifference(&locks, &previous.slot))
+		lock.decode(&locks, &previous)
+		lock.mutation = arena.clone(lock.mutation)
 	}
 	for previous := (effectContext{}); others.Len() > 0 && locks.Err() == nil; {
 		count := 0

@@ -81,7 +81,7 @@ type ChangeReader struct {
 // NewChangeReader returns a reader of the part of window that lies in the shard. Any replica that
 // has applied the seal of UntilTS gives changes with the same sum.
 func (s *State) NewChangeReader(window ChangeWindow) (*ChangeReader, error) {
-	if s.sealTS < window.UntilTS {
+	if s.ApplyDeferred(); s.sealTS < window.UntilTS {
 		return nil, fmt.Errorf("%w of timestamp %d", ErrNotSealed, window.UntilTS)
 	}
 	if oldestTS := cmp.Or(window.AfterTS, window.UntilTS); oldestTS < s.safePoint {

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"bytes"
 	"fmt"
 	"iter"
 	"slices"
@@ -36,6 +37,7 @@ type Evaluator struct {
 
 // NewEvaluator returns an Evaluator whose view is state. It dates the existing locks at now.
 func NewEvaluator(state *State, now time.Duration) *Evaluator {
+	state.ApplyDeferred()
 	e := &Evaluator{
 		state:        state,
 		rows:         newRowTable(),
@@ -47,7 +49,8 @@ func NewEvaluator(state *State, now time.Duration) *Evaluator {
 	}
 	var request kv.Lock
 	for slot, stored := range state.locks.all() {
-		if !stored.decodeLock(&request) {
+		// The state reuses the memory of its mutations.
+		if copied := (storedLock{stored.Attempt, bytes.Clone(stored.mutation)}); !copied.decodeLock(&request) {
 			panic(fmt.Sprintf("lock slot %d of range %v has the malformed mutation %x", slot, state.keys, stored.mutation))
 		}
 		row := e.Pin(request.Key)

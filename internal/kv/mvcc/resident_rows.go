@@ -158,7 +158,7 @@ type ResidentSnapshot struct {
 
 // DetachResident removes the resident rows, and returns them if they are those of the last checkpoint.
 func (s *State) DetachResident() *ResidentSnapshot {
-	if s.table == nil || s.checkpointID == 0 || len(s.active.locators) > 0 {
+	if s.table == nil || s.checkpointID == 0 || s.BufferedBytes() > 0 {
 		s.releaseResident()
 		return nil
 	}

@@ -15,6 +15,7 @@ const (
 	slotsPerPage = 64
 	// maxSparePages bounds the memory that a table keeps after a burst.
 	maxSparePages = 256
+	maxArenaSize  = 16 << 10
 )
 
 // slotTable holds a shard's locks by slot, in pages of consecutive slots. A batch's locks are
@@ -34,10 +35,23 @@ type slotPage[T any] struct {
 }
 
 type pageMemory[T any] struct {
-	_        [56]byte // With the allocator's header, this aligns the elements with the cache lines.
+	arena    pageArena
+	_        [32]byte // With the allocator's header, this aligns the elements with the cache lines.
 	elements [slotsPerPage]T
 	// tags lets a search skip elements without reading them.
 	tags [slotsPerPage]uint32
+}
+
+// pageArena holds bytes of a page's elements. It is emptied when the page is reused.
+type pageArena []byte
+
+// clone returns a copy of data. If the arena must grow, the earlier copies keep its former memory.
+func (a *pageArena) clone(data []byte) []byte {
+	if len(*a)+len(data) > cap(*a) {
+		*a = make([]byte, 0, max(len(data), min(max(2*cap(*a), slotsPerPage*len(data)), maxArenaSize)))
+	}
+	*a = append(*a, data...)
+	return (*a)[len(*a)-len(data):]
 }
 
 func getSlotBit(slot kv.LockSlot) uint64 { return 1 << (slot % slotsPerPage) }
@@ -79,11 +93,18 @@ func (t *slotTable[T]) find(slot kv.LockSlot) *T {
 
 // add occupies slot, and returns its element, which has arbitrary contents.
 func (t *slotTable[T]) add(slot kv.LockSlot) *T {
+	element, _ := t.addWithArena(slot)
+	return element
+}
+
+// addWithArena also returns memory that is valid as long as the element.
+func (t *slotTable[T]) addWithArena(slot kv.LockSlot) (*T, *pageArena) {
 	page := t.findPage(slot)
 	if page == nil {
 		added := slotPage[T]{firstSlot: slot - slot%slotsPerPage}
 		if last := len(t.sparePages) - 1; last >= 0 {
 			added.memory, t.sparePages = t.sparePages[last], t.sparePages[:last]
+			added.memory.arena = added.memory.arena[:0]
 		} else {
 			added.memory = new(pageMemory[T])
 		}
@@ -94,7 +115,7 @@ func (t *slotTable[T]) add(slot kv.LockSlot) *T {
 		panic(fmt.Sprintf("lock slot %d is already in use", slot))
 	}
 	page.usedMask |= getSlotBit(slot)
-	return &page.memory.elements[slot%slotsPerPage]
+	return &page.memory.elements[slot%slotsPerPage], &page.memory.arena
 }
 
 // remove empties slot, and returns its element, which is valid until the next add.

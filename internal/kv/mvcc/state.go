@@ -35,7 +35,9 @@ type State struct {
 	view           storage.View
 	residentRows
 
-	pending pendingDelta
+	// deferred has the proposals that DeferProposal has not applied, each with its length.
+	deferred []byte
+	pending  pendingDelta
 	// decoded is scratch space for the effects that are being applied.
 	decoded [groupSize]effect
 	scratch []byte
@@ -118,7 +120,7 @@ func (s *State) encodeRecord() []byte {
 func (s *State) SafePoint() keyspace.Timestamp { return s.safePoint }
 
 // BufferedBytes returns the memory that the next checkpoint would free.
-func (s *State) BufferedBytes() int { return s.active.size }
+func (s *State) BufferedBytes() int { return s.active.size + len(s.deferred) }
 
 // UpdateIndex indexes the cells applied so far. A leader calls it after each entry,
 // because a rare lookup would otherwise block its loop until it had indexed them all.
@@ -127,6 +129,8 @@ func (s *State) UpdateIndex() { s.active.updateIndex() }
 // BeginCheckpoint freezes the write buffer as of the applied index, which grows with every Apply.
 // No other checkpoint may have id.
 func (s *State) BeginCheckpoint(index uint64, id CheckpointID) storage.Checkpoint {
+	s.ApplyDeferred()
+	s.deferred = nil // An idle shard keeps no buffer.
 	count := len(s.active.locators)
 	s.frozen, s.active, s.checkpointID = s.active, newWriteBuffer(count+count/8), id
 	checkpoint := storage.Checkpoint{State: s.encodeRecord(), Cells: s.frozen.sortCells(index), CellCount: count}

@@ -29,12 +29,13 @@ type machine struct {
 }
 
 func (m *machine) Apply(proposal []byte) {
-	entrySize := m.ApplyProposal(proposal)
-	if m.leader != nil {
-		m.leader.finishProposal(entrySize)
-		m.UpdateIndex()
-		m.reportPendingExpiry()
+	if m.leader == nil {
+		m.DeferProposal(proposal)
+		return
 	}
+	m.leader.finishProposal(m.ApplyProposal(proposal))
+	m.UpdateIndex()
+	m.reportPendingExpiry()
 }
 
 func (m *machine) BeginCheckpoint(index uint64) storage.Checkpoint {
