@@ -146,6 +146,7 @@ func (c *testCluster) checkDuplicates() {
 	assert.Equal(c.t, len(outcomes), counts["committed"]+counts["REJECT_REASON_SOLD_OUT"]+counts["REJECT_REASON_STOCK_RESERVED"])
 	// The losing copy of an order holds a unit for a moment, which only a new order can then buy.
 	unsoldCount := 250 - counts["committed"]/2
+	assert.LessOrEqual(c.t, unsoldCount, 250/2, "unsold units, of which an order's two copies lock at most two")
 	assert.EqualValues(c.t, unsoldCount, c.readStock("duplicates"))
 	later := c.placeConcurrently(unsoldCount, func(index int) *jorvikv1.PlaceOrderRequest { return newOrder("duplicates", 500+index) })
 	assert.Equal(c.t, unsoldCount, countOutcomes(later)["committed"])

@@ -42,6 +42,16 @@ func TestReportsMergeInAnyOrder(t *testing.T) {
 	}
 }
 
+func TestChildIsListedBeforeItsParentReports(t *testing.T) {
+	d := newDirectory(1)
+	parent := *d.FindShard(2)
+	child := parent
+	child.ID, child.Epoch, child.Range.Start, child.Term = 3, 2, parent.Range.Start+10, 3
+	d.MergeShard(child)
+	require.Equal(t, child.Route, d.FindShard(3).Route)
+	require.Equal(t, parent.Route, d.FindShard(2).Route)
+}
+
 func TestCacheFollowsTheDirectoryByPagesOfChanges(t *testing.T) {
 	d := newDirectory(288)
 	var cache Cache

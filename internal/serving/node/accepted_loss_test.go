@@ -233,11 +233,24 @@ func TestChildOfAnUndoneSplitGetsNoKeys(t *testing.T) {
 			require.ErrorIs(t, s.node.CheckReady(), meta.ErrClusterReplaced)
 		}
 		c.requireRows()
-		c.addServers(3)
-		c.RunFor(time.Minute)
-		require.Greater(t, len(c.getStatus().Shards), initialCount)
+		c.addServers(6)
+		for deadline := c.Now() + 2*time.Minute; len(c.getStatus().Shards) < initialCount+3; c.RunFor(10 * time.Millisecond) {
+			require.Less(t, c.Now(), deadline, "the added servers have caused fewer than 3 splits")
+			c.requireListedRanges()
+		}
+		c.requireListedRanges()
 		c.requireRows()
 	})
+}
+
+// requireListedRanges requires that each shard starts within or directly after the ranges before it.
+func (c *cluster) requireListedRanges() {
+	shards := c.getStatus().Shards
+	end := shards[0].Range.End
+	for _, shard := range shards[1:] {
+		require.LessOrEqual(c.t, shard.Range.Start, end, "the start of shard %d", shard.ID)
+		end = max(end, shard.Range.End)
+	}
 }
 
 func TestRepeatedAcceptedLossesKeepTheSurvivorsRows(t *testing.T) {

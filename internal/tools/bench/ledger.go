@@ -12,12 +12,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 )
 
-const (
-	maxReportedViolations = 100
-	// maxLocksPerOrder bounds the mean number of locks that an item's orders have at once. The lock of an
-	// abandoned attempt reserves units until it settles, beside that of the order's retry.
-	maxLocksPerOrder = 4
-)
+const maxReportedViolations = 100
 
 // violations counts wrong answers and keeps the first messages.
 type violations struct {
@@ -54,6 +49,8 @@ type itemLedger struct {
 	returnsSent         atomic.Int64 // By restocks and cancellations that were sent, and by sold orders that may expire.
 	returnsAcknowledged atomic.Int64
 	restocked           atomic.Int64
+	// resent counts the further sends of an order, each of which may lock its units beside the first.
+	resent atomic.Int64
 
 	// stockLimit is one less than the smallest quantity that was answered "sold out".
 	stockLimit atomic.Int64
@@ -95,6 +92,12 @@ func newLedger(g *generator, v *violations, senderCount int) *ledger {
 func (l *ledger) recordSend(senderNumber int64, o *order) {
 	for _, line := range o.lines {
 		l.ordered[senderNumber][line.item].Add(line.quantity)
+	}
+}
+
+func (l *ledger) recordResend(o *order) {
+	for _, line := range o.lines {
+		l.items[line.item].resent.Add(line.quantity)
 	}
 }
 
@@ -195,12 +198,13 @@ func (l *ledger) checkStockRejection(o *order, outcome *jorvikv1.Outcome, now ti
 	line := o.lines[index]
 	item := &l.items[line.item]
 	raise(&item.lastRejectionMs, o.due.Milliseconds()+1)
-	lockCount := int64(maxLocksPerOrder)
+	var resent int64
 	if outcome.RejectReason == jorvikv1.RejectReason_REJECT_REASON_SOLD_OUT {
-		lockCount = 1
 		l.recordSoldOut(line, l.getDue(o.original), now)
+	} else {
+		resent = item.resent.Load()
 	}
-	return l.WorkerCount > 1 || item.sold.Load() >= l.initialStock || lockCount*l.sumOrdered(line.item) > l.initialStock
+	return l.WorkerCount > 1 || item.sold.Load() >= l.initialStock || l.sumOrdered(line.item)+resent > l.initialStock
 }
 
 func (l *ledger) recordSoldOut(line orderLine, due, now time.Duration) {

@@ -2,7 +2,6 @@ package bench
 
 import (
 	"encoding/json"
-	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -276,25 +275,38 @@ func TestStockReservedIsCountedApart(t *testing.T) {
 	assert.Equal(t, expectedIdeal, report.Sales.Ideal)
 }
 
-func TestStockReservedNeedsOrdersThatCanLockTheStock(t *testing.T) {
+func TestStockRejectionNeedsSendsThatCanTakeTheStock(t *testing.T) {
+	const reserved, soldOut = jorvikv1.RejectReason_REJECT_REASON_STOCK_RESERVED, jorvikv1.RejectReason_REJECT_REASON_SOLD_OUT
 	// One item gets 1,000 orders. The last of each worker is rejected for its coupon, which the edit replaces.
-	for stock, expected := range map[int64]string{1000: "", 4000: "unexpected outcome|but only 1000 of its 4000 units were ordered"} {
+	for name, test := range map[string]struct {
+		reason            jorvikv1.RejectReason
+		duplicateFraction float64
+		isWrong           bool
+	}{
+		"reserved without a second send": {reserved, 0, true},
+		"reserved by duplicates":         {reserved, 0.5, false},
+		"sold out beside duplicates":     {soldOut, 0.5, true},
+	} {
 		for _, workerCount := range []int64{1, 2} {
-			t.Run(fmt.Sprint(stock), func(t *testing.T) {
+			t.Run(name, func(t *testing.T) {
 				t.Parallel()
 				config := newTestConfig(t, "", func(response proto.Message) error {
 					editResults(func(result *jorvikv1.PlaceOrderResult) {
 						if result.Outcome.CommitTs == 0 {
-							result.Outcome.RejectReason, result.Outcome.ItemId = jorvikv1.RejectReason_REJECT_REASON_STOCK_RESERVED, "test-item-0"
+							result.Outcome.RejectReason, result.Outcome.ItemId = test.reason, "test-item-0"
 						}
 					})(response)
 					return nil
 				})
-				config.Spec.Items, config.Spec.Stock, config.Spec.Coupons, config.SenderCount = 1, &stock, 1000/workerCount-1, 1
+				config.Spec.Items, config.Spec.Stock, config.Spec.Coupons, config.SenderCount = 1, new(int64(1000)), 1000/workerCount-1, 1
+				config.Spec.DuplicateFraction = test.duplicateFraction
 				report := runMerged(t, config, workerCount)
-				assert.Equal(t, workerCount, report.Summary.Counts.StockReserved)
-				assert.Equal(t, expected == "", len(report.Violations) == 0, "violations %v", report.Violations)
-				assert.Regexp(t, expected, strings.Join(report.Violations, "\n"))
+				if test.isWrong {
+					assert.Contains(t, strings.Join(report.Violations, "\n"), "but only 1000 of its 1000 units were ordered")
+				} else {
+					assert.Empty(t, report.Violations)
+					assert.Equal(t, workerCount, report.Summary.Counts.StockReserved)
+				}
 			})
 		}
 	}

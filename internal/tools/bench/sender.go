@@ -109,8 +109,11 @@ func (s *sender) markSent(sends []send) {
 		}
 		if isFirst {
 			s.ledger.recordSend(s.number, &s.scratch)
+		} else {
+			s.ledger.recordResend(&s.scratch)
 		}
 		if s.scratch.duplicated {
+			s.ledger.recordResend(&s.scratch)
 			duplicate := *sent
 			duplicate.isDuplicate = true
 			s.enqueueRetry(duplicate, 0)
@@ -247,6 +250,9 @@ func (s *sender) handleError(r *reply, now time.Duration) {
 		}
 	}
 	if isTransient {
+		if r.code != codes.ResourceExhausted { // A refused send has left no lock.
+			s.ledger.recordResend(&s.scratch)
+		}
 		r.retryCount = min(r.retryCount+1, retryLevelCount)
 		s.enqueueRetry(r.send, now+retryInterval<<(r.retryCount-1))
 	}

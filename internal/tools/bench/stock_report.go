@@ -17,6 +17,7 @@ type StockReport struct {
 
 	// The remaining fields are empty if stock is unlimited.
 	Ordered []int64 `json:"ordered,omitempty"` // Units of the orders that were sent.
+	Resent  []int64 `json:"resent,omitempty"`  // Units of their duplicates, and of their retries after an unknown result.
 	Sold    []int64 `json:"sold,omitempty"`    // Units of the committed orders, including those that returned.
 	// LastRejectionMs is 1 plus the latest due time of an order that was rejected for the item's stock, or 0.
 	LastRejectionMs []int64 `json:"last_rejection_ms,omitempty"`
@@ -94,6 +95,7 @@ func (r *run) buildStockReport(ctx context.Context, totals orderTotals) (stock S
 	for item := range r.ledger.items {
 		counters := &r.ledger.items[item]
 		stock.Ordered = append(stock.Ordered, r.ledger.sumOrdered(item))
+		stock.Resent = append(stock.Resent, counters.resent.Load())
 		stock.LastRejectionMs = append(stock.LastRejectionMs, counters.lastRejectionMs.Load())
 		if len(counters.history.SoldOuts) > 0 {
 			stock.Histories[item] = &counters.history
@@ -116,7 +118,8 @@ func (s *StockReport) isValid(itemCount int) bool {
 		}
 	}
 	return len(s.Change) == itemCount && len(s.Final) == itemCount && (len(s.AtEnd) == 0 || len(s.AtEnd) == itemCount) &&
-		(len(s.Sold) == 0 || len(s.Sold) == itemCount) && len(s.Ordered) == len(s.Sold) && len(s.LastRejectionMs) == len(s.Sold)
+		(len(s.Sold) == 0 || len(s.Sold) == itemCount) && len(s.Ordered) == len(s.Sold) && len(s.LastRejectionMs) == len(s.Sold) &&
+		(len(s.Resent) == 0 || len(s.Resent) == itemCount)
 }
 
 // combineByItem combines other, which is empty or has every item, into totals.
@@ -134,6 +137,7 @@ func (s *StockReport) merge(other *StockReport) {
 	add, getHigher := func(a, b int64) int64 { return a + b }, func(a, b int64) int64 { return max(a, b) }
 	s.Change, s.Ordered, s.Sold = combineByItem(s.Change, other.Change, add), combineByItem(s.Ordered, other.Ordered, add), combineByItem(s.Sold, other.Sold, add)
 	s.LastRejectionMs, s.AtEnd = combineByItem(s.LastRejectionMs, other.LastRejectionMs, getHigher), combineByItem(s.AtEnd, other.AtEnd, getHigher)
+	s.Resent = combineByItem(s.Resent, other.Resent, add)
 	s.ClusterStartsMs = append(s.ClusterStartsMs, other.ClusterStartsMs...)
 	for item, history := range other.Histories {
 		if s.Histories == nil {
@@ -160,7 +164,12 @@ func (r *Report) reconcileStock() {
 		}
 	}
 	for item, ordered := range r.Stock.Ordered {
-		if r.Stock.LastRejectionMs[item] > 0 && maxLocksPerOrder*ordered <= r.Stock.Initial {
+		// Only an item that was answered "sold out" has a history, and no lock explains that answer.
+		lockable := ordered
+		if r.Stock.Histories[item] == nil && len(r.Stock.Resent) > 0 {
+			lockable += r.Stock.Resent[item]
+		}
+		if r.Stock.LastRejectionMs[item] > 0 && lockable <= r.Stock.Initial {
 			r.addViolation("%s%d rejected an order, but only %d of its %d units were ordered", r.Stock.ItemPrefix, item, ordered, r.Stock.Initial)
 		}
 	}
