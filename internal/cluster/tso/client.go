@@ -56,10 +56,13 @@ type ClientConfig struct {
 	Runtime loop.Runtime
 	Network transport.Network
 	Locator Locator
+	// IsServer makes the client share the servers' smaller budget of requests.
+	IsServer bool
 }
 
-// Client implements txn.Oracle. A call is sent from the caller's goroutine and
-// completed from the network's, so the client's loop is off the latency path.
+// Client implements txn.Oracle. An idle client sends a call from the caller's goroutine. A busy one
+// sends from its loop, no more often than the oracle asks, so that all calls of the process share requests.
+// Calls complete on the network's goroutine.
 type Client struct {
 	config ClientConfig
 	loop   loop.Loop
@@ -70,6 +73,9 @@ type Client struct {
 	inFlight       []openRequest
 	waiting        []call
 	isTimerRunning bool
+	// requestInterval is that of the last reply, and counts from lastRequestAt.
+	requestInterval, lastRequestAt time.Duration
+	isSendScheduled                bool
 }
 
 type call struct {
@@ -82,8 +88,9 @@ type call struct {
 
 type openRequest struct {
 	request
-	sentAt time.Duration
-	calls  []call
+	// openedAt is when the first copy was sent, and sentAt when the last one was.
+	openedAt, sentAt time.Duration
+	calls            []call
 }
 
 // NewClient returns the process's client, which takes transport.ChannelOracleReply.
@@ -121,8 +128,34 @@ func (c *Client) startCall(started call) {
 		c.isTimerRunning = true
 		c.loop.After(checkInterval, c.checkProgress)
 	}
+	isIdle := len(c.inFlight) == 0 && c.requestInterval == 0 && !c.isSendScheduled
+	if !isIdle {
+		c.scheduleSendLocked(started.startedAt)
+	}
 	c.mutex.Unlock()
-	c.sendWaiting(started.startedAt)
+	if isIdle {
+		c.sendWaiting(started.startedAt)
+	}
+}
+
+// scheduleSendLocked makes the loop send the waiting calls, and those that join them, once requestInterval allows it.
+func (c *Client) scheduleSendLocked(now time.Duration) {
+	if c.isSendScheduled || len(c.waiting) == 0 || len(c.inFlight) == maxInFlight {
+		return
+	}
+	c.isSendScheduled = true
+	if delay := c.lastRequestAt + c.requestInterval - now; delay > 0 {
+		c.loop.After(delay, c.sendOnSchedule)
+	} else {
+		c.loop.Post(c.sendOnSchedule)
+	}
+}
+
+func (c *Client) sendOnSchedule() {
+	c.mutex.Lock()
+	c.isSendScheduled = false
+	c.mutex.Unlock()
+	c.sendWaiting(c.config.Runtime.Now())
 }
 
 func (c *Client) sendWaiting(now time.Duration) {
@@ -139,7 +172,8 @@ func (c *Client) openNextRequest(now time.Duration) (next openRequest, isOpened 
 		return next, false
 	}
 	c.lastID++
-	next.id, next.sentAt = c.lastID, now
+	next.id, next.isFromServer = c.lastID, c.config.IsServer
+	next.openedAt, next.sentAt, c.lastRequestAt = now, now, now
 	callCount := 0
 	for _, waiting := range c.waiting {
 		// Each call must start within the oracle's band.
@@ -172,6 +206,7 @@ func (c *Client) handleReply(_ keyspace.Address, message []byte) {
 	if err != nil {
 		return
 	}
+	now := c.config.Runtime.Now()
 	c.mutex.Lock()
 	index := slices.IndexFunc(c.inFlight, func(open openRequest) bool { return open.id == decoded.id })
 	if index < 0 || len(decoded.batchTimestamps) != len(c.inFlight[index].batches) {
@@ -180,10 +215,10 @@ func (c *Client) handleReply(_ keyspace.Address, message []byte) {
 	}
 	calls := c.inFlight[index].calls
 	c.inFlight = slices.Delete(c.inFlight, index, index+1)
+	c.requestInterval = decoded.requestInterval
+	c.scheduleSendLocked(now)
 	c.mutex.Unlock()
 
-	now := c.config.Runtime.Now()
-	c.sendWaiting(now)
 	requestSeconds.Observe((now - calls[0].startedAt).Seconds())
 	for _, completed := range calls {
 		if completed.count == 0 {
@@ -208,18 +243,18 @@ func (c *Client) checkProgress() {
 		}
 		return isExpired
 	})
-	isStalled := len(c.inFlight) > 0 && now-c.inFlight[0].calls[0].startedAt >= resendDelay
+	isStalled := len(c.inFlight) > 0 && now-c.inFlight[0].openedAt >= resendDelay
 	c.isTimerRunning = len(c.inFlight)+len(c.waiting) > 0
 	if c.isTimerRunning {
 		c.loop.After(checkInterval, c.checkProgress)
 	}
+	c.scheduleSendLocked(now)
 	c.mutex.Unlock()
 
 	if isStalled {
 		c.config.Locator.Search()
 		c.resend(isOverdue)
 	}
-	c.sendWaiting(now)
 	for _, failed := range expired {
 		failed.done(0, fmt.Errorf("%w: no reply within %v", ErrUnavailable, callTimeout))
 	}
@@ -233,7 +268,7 @@ func (c *Client) resendAll() {
 func isOverdue(index int, open *openRequest, now time.Duration) bool {
 	delay := resendDelay
 	if index > 0 {
-		delay = min(max(delay, (now-open.calls[0].startedAt)/2), maxResendDelay)
+		delay = min(max(delay, (now-open.openedAt)/2), maxResendDelay)
 	}
 	return now-open.sentAt >= delay
 }

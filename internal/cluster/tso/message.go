@@ -1,6 +1,8 @@
 package tso
 
 import (
+	"time"
+
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/wire"
 )
@@ -14,6 +16,7 @@ const (
 
 type request struct {
 	clusterID, id, count uint64
+	isFromServer         bool
 	batches              []batchQuery
 }
 
@@ -25,28 +28,42 @@ type batchQuery struct {
 type reply struct {
 	id    uint64
 	first keyspace.Timestamp
+	// requestInterval is the least time between the client's later requests.
+	requestInterval time.Duration
 	// batchTimestamps answers request.batches.
 	batchTimestamps []keyspace.Timestamp
 }
 
+func appendFlag(message []byte, isSet bool) []byte {
+	if isSet {
+		return append(message, 1)
+	}
+	return append(message, 0)
+}
+
+func readFlag(reader *wire.Reader) (isSet bool) {
+	flag := reader.Byte()
+	if flag > 1 {
+		reader.Fail()
+	}
+	return flag == 1
+}
+
 func encodeRequest(r request) []byte {
-	message := wire.AppendUint64(wire.AppendUint64(wire.AppendUint64(make([]byte, 0, 24+9*len(r.batches)), r.clusterID), r.id), r.count)
+	message := wire.AppendUint64(wire.AppendUint64(wire.AppendUint64(make([]byte, 0, 25+9*len(r.batches)), r.clusterID), r.id), r.count)
+	message = appendFlag(message, r.isFromServer)
 	for _, query := range r.batches {
-		var recoveryFlag byte
-		if query.isRecovery {
-			recoveryFlag = 1
-		}
-		message = append(wire.AppendUint64(message, query.id), recoveryFlag)
+		message = appendFlag(wire.AppendUint64(message, query.id), query.isRecovery)
 	}
 	return message
 }
 
 func decodeRequest(message []byte) (request, error) {
 	reader := wire.NewReader(message)
-	r := request{clusterID: reader.Uint64(), id: reader.Uint64(), count: reader.Uint64()}
+	r := request{clusterID: reader.Uint64(), id: reader.Uint64(), count: reader.Uint64(), isFromServer: readFlag(&reader)}
 	for reader.Len() > 0 {
-		id, recoveryFlag := keyspace.Timestamp(reader.Uint64()), reader.Byte()
-		if r.batches = append(r.batches, batchQuery{id: id, isRecovery: recoveryFlag == 1}); recoveryFlag > 1 || len(r.batches) > maxBatchQueries {
+		query := batchQuery{id: keyspace.Timestamp(reader.Uint64()), isRecovery: readFlag(&reader)}
+		if r.batches = append(r.batches, query); len(r.batches) > maxBatchQueries {
 			reader.Fail()
 		}
 	}
@@ -57,7 +74,8 @@ func decodeRequest(message []byte) (request, error) {
 }
 
 func encodeReply(r reply) []byte {
-	message := wire.AppendUint64(wire.AppendUint64(make([]byte, 0, 16+8*len(r.batchTimestamps)), r.id), r.first)
+	message := wire.AppendUint64(wire.AppendUint64(make([]byte, 0, 24+8*len(r.batchTimestamps)), r.id), r.first)
+	message = wire.AppendUvarint(message, uint64(r.requestInterval))
 	for _, batchTS := range r.batchTimestamps {
 		message = wire.AppendUint64(message, batchTS)
 	}
@@ -67,6 +85,7 @@ func encodeReply(r reply) []byte {
 func decodeReply(message []byte) (reply, error) {
 	reader := wire.NewReader(message)
 	r := reply{id: reader.Uint64(), first: keyspace.Timestamp(reader.Uint64())}
+	r.requestInterval = time.Duration(min(reader.Uvarint(), uint64(maxRequestInterval)))
 	for reader.Len() > 0 {
 		r.batchTimestamps = append(r.batchTimestamps, keyspace.Timestamp(reader.Uint64()))
 	}

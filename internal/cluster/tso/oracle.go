@@ -74,6 +74,8 @@ type Oracle struct {
 	clockSession uint64
 	batches      batchLog
 
+	gatewayPacer, serverPacer pacer
+
 	openRoundCount int
 	lastRoundAt    time.Duration
 	roundTimer     loop.Timer
@@ -99,6 +101,8 @@ func NewOracle(config OracleConfig) *Oracle {
 		clock:         majorityClock{readings: map[keyspace.Address]clockReading{}},
 		clockSession:  config.Runtime.Uint64(),
 		batches:       batchLog{proposed: map[keyspace.Timestamp]keyspace.Timestamp{}, proposedExpiredID: config.Records.expiredID},
+		gatewayPacer:  newPacer(gatewayRequestBudget),
+		serverPacer:   newPacer(serverRequestBudget),
 	}
 	o.pollClocks()
 	return o
@@ -201,8 +205,14 @@ func (o *Oracle) startRound() {
 }
 
 func (o *Oracle) sendReplies(round []queuedRequest, batchTimestamps []keyspace.Timestamp) {
+	now := o.config.Runtime.Now()
 	for _, queued := range round {
 		answer := reply{id: queued.id, first: queued.first, batchTimestamps: batchTimestamps[:len(queued.batches)]}
+		senders := &o.gatewayPacer
+		if queued.isFromServer {
+			senders = &o.serverPacer
+		}
+		answer.requestInterval = senders.recordRequest(queued.from, now)
 		o.config.Network.Send(queued.from, transport.ChannelOracleReply, encodeReply(answer))
 		batchTimestamps = batchTimestamps[len(queued.batches):]
 	}

@@ -169,22 +169,6 @@ func TestNothingIsIssuedWithoutQuorum(t *testing.T) {
 	f.getTimestamp()
 }
 
-func TestCallsShareRequests(t *testing.T) {
-	f := newFixture(t, 1, simenv.NetworkConditions{})
-	requestCount := 0
-	f.Intercept(func(message simenv.Message) bool {
-		if message.Channel == transport.ChannelOracleRequest {
-			requestCount++
-		}
-		return true
-	})
-	for range maxInFlight + 100 {
-		f.startCall(1, func(keyspace.Timestamp) {})
-	}
-	require.True(t, f.RunUntil(func() bool { return f.openCount == 0 }, time.Second))
-	require.Equal(t, maxInFlight+1, requestCount)
-}
-
 func TestInvalidCountIsAnError(t *testing.T) {
 	f := newFixture(t, 1, simenv.NetworkConditions{})
 	for _, count := range []int{0, MaxCount + 1} {

@@ -122,7 +122,9 @@ func (n *Node) start(config *Config) error {
 	n.metaClient = meta.NewClient(meta.ClientConfig{
 		Runtime: config.Runtime, Network: n.monitor, Seeds: config.Seeds, Logger: config.Logger, IsDirectoryLazy: true,
 	})
-	n.oracle = tso.NewClient(tso.ClientConfig{Runtime: config.Runtime, Network: n.monitor, Locator: n.metaClient.Locator()})
+	n.oracle = tso.NewClient(tso.ClientConfig{
+		Runtime: config.Runtime, Network: n.monitor, Locator: n.metaClient.Locator(), IsServer: true,
+	})
 	n.coordinator = txn.NewCoordinator(txn.Config{
 		Runtime: config.Runtime, Network: n.monitor, Directory: n.metaClient, Oracle: n.oracle,
 		FastLayout: config.FastLayout, AbandonRate: config.AbandonRate, IsSlow: n.monitor.IsSuspect,
