@@ -15,18 +15,19 @@ type Group struct {
 	mutex sync.Mutex
 	// busyCount is the number of loops with a queued or running task.
 	busyCount int
-	// released is nil unless a goroutine is in WaitUntilIdle.
-	released chan struct{}
+	// deferred holds the callbacks of AfterIdle. timer runs while there are any.
+	deferred []func()
 	timer    *time.Timer
 }
 
-// NewGroup returns a Runtime whose WaitUntilIdle takes at most maxWait.
+// NewGroup returns a Runtime whose AfterIdle waits for at most maxWait.
 func (s *System) NewGroup(maxWait time.Duration) *Group {
 	g := &Group{System: s, maxWait: maxWait}
 	g.timer = time.AfterFunc(maxWait, func() {
 		g.mutex.Lock()
-		defer g.mutex.Unlock()
-		g.releaseLocked()
+		due := g.takeDeferredLocked()
+		g.mutex.Unlock()
+		runAll(due)
 	})
 	return g
 }
@@ -34,36 +35,47 @@ func (s *System) NewGroup(maxWait time.Duration) *Group {
 // NewLoop implements Runtime.
 func (g *Group) NewLoop(name string) Loop { return g.startLoop(name, g) }
 
-// WaitUntilIdle returns once no loop of the group has a task, or after maxWait.
-func (g *Group) WaitUntilIdle() {
+// AfterIdle calls callback once no loop of the group has a task, which may be at once, or after
+// maxWait. callback runs on any goroutine, and must not block.
+func (g *Group) AfterIdle(callback func()) {
 	g.mutex.Lock()
-	if g.busyCount > 0 && g.released == nil {
-		g.released = make(chan struct{})
-		g.timer.Reset(g.maxWait)
+	isIdle := g.busyCount == 0
+	if !isIdle {
+		if g.deferred = append(g.deferred, callback); len(g.deferred) == 1 {
+			g.timer.Reset(g.maxWait)
+		}
 	}
-	released := g.released
 	g.mutex.Unlock()
-	if released != nil {
-		<-released
+	if isIdle {
+		callback()
 	}
 }
 
-// addBusyCount does nothing if g is nil.
+// addBusyCount runs the callbacks that are due, so a caller with a negative delta must hold no mutex.
+// It does nothing if g is nil.
 func (g *Group) addBusyCount(delta int) {
 	if g == nil {
 		return
 	}
+	var due []func()
 	g.mutex.Lock()
-	defer g.mutex.Unlock()
 	if g.busyCount += delta; g.busyCount == 0 {
-		g.releaseLocked()
+		due = g.takeDeferredLocked()
 	}
+	g.mutex.Unlock()
+	runAll(due)
 }
 
-func (g *Group) releaseLocked() {
-	if g.released != nil {
-		close(g.released)
-		g.released = nil
+func (g *Group) takeDeferredLocked() (due []func()) {
+	if due = g.deferred; len(due) > 0 {
+		g.deferred = nil
 		g.timer.Stop()
+	}
+	return due
+}
+
+func runAll(callbacks []func()) {
+	for _, callback := range callbacks {
+		callback()
 	}
 }

@@ -10,7 +10,13 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/loop"
 )
 
-func TestWaitUntilIdleCoversTasksThatLoopsPostToEachOther(t *testing.T) {
+func waitUntilIdle(group *loop.Group) {
+	isIdle := make(chan struct{})
+	group.AfterIdle(func() { close(isIdle) })
+	<-isIdle
+}
+
+func TestAfterIdleCoversTasksThatLoopsPostToEachOther(t *testing.T) {
 	group := loop.NewSystem().NewGroup(time.Hour)
 	loops := []loop.Loop{group.NewLoop("first"), group.NewLoop("second")}
 	for range 100 {
@@ -23,7 +29,7 @@ func TestWaitUntilIdleCoversTasksThatLoopsPostToEachOther(t *testing.T) {
 			}
 		}
 		loops[0].Post(task)
-		group.WaitUntilIdle()
+		waitUntilIdle(group)
 		require.EqualValues(t, expectedCount, taskCount.Load())
 	}
 	for _, l := range loops {
@@ -32,7 +38,7 @@ func TestWaitUntilIdleCoversTasksThatLoopsPostToEachOther(t *testing.T) {
 	group.Wait()
 }
 
-func TestWaitUntilIdleReturnsAfterMaxWaitWhileALoopIsBusy(t *testing.T) {
+func TestAfterIdleCallsAfterMaxWaitWhileALoopIsBusy(t *testing.T) {
 	const maxWait = 5 * time.Millisecond
 	group := loop.NewSystem().NewGroup(maxWait)
 	busy, unblock := group.NewLoop("busy"), make(chan struct{})
@@ -40,8 +46,8 @@ func TestWaitUntilIdleReturnsAfterMaxWaitWhileALoopIsBusy(t *testing.T) {
 	defer close(unblock)
 	busy.Post(func() { <-unblock })
 	startedAt := time.Now()
-	group.WaitUntilIdle()
-	group.WaitUntilIdle()
+	waitUntilIdle(group)
+	waitUntilIdle(group)
 	require.GreaterOrEqual(t, time.Since(startedAt), maxWait)
 }
 
@@ -55,5 +61,5 @@ func TestClosedLoopRunsNoTaskAndIsNotBusy(t *testing.T) {
 	}
 	close(unblock)
 	group.Wait()
-	group.WaitUntilIdle()
+	waitUntilIdle(group)
 }

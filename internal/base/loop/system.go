@@ -104,10 +104,10 @@ func (l *systemLoop) run() {
 // takeTasks empties the queue, which reuses the memory of spare. If it was empty, the loop is idle.
 func (l *systemLoop) takeTasks(spare []func()) []func() {
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	tasks := l.queue
-	l.queue = spare[:0]
-	if l.isBusy = len(tasks) > 0; !l.isBusy {
+	l.queue, l.isBusy = spare[:0], len(tasks) > 0
+	l.mutex.Unlock()
+	if len(tasks) == 0 {
 		l.group.addBusyCount(-1)
 	}
 	return tasks

@@ -40,18 +40,31 @@ type segmentLink struct {
 
 func (h frameHeader) getFrameSize() int64 { return alignUp(frameHeaderSize + h.payloadSize) }
 
+// payloadPrefix is the checksum of the first size bytes of a frame's payload.
+type payloadPrefix struct {
+	size     int
+	checksum uint32
+}
+
+// extendChecksum makes b.checksummed cover the whole payload.
+func (b *batch) extendChecksum() {
+	added := b.buffer[frameHeaderSize+b.checksummed.size:]
+	b.checksummed = payloadPrefix{b.checksummed.size + len(added), crc32.Update(b.checksummed.checksum, castagnoli, added)}
+}
+
 // encodeFrame completes the frame whose payload follows the header's room in
-// buffer, and returns it padded to whole blocks.
-func encodeFrame(buffer []byte, header frameHeader) []byte {
-	payload := buffer[frameHeaderSize:]
+// b.buffer, and returns it padded to whole blocks.
+func encodeFrame(b batch, header frameHeader) []byte {
+	b.extendChecksum()
+	buffer := b.buffer
 	encoded := buffer[:0]
 	for _, field := range [...]uint64{
 		header.logID, header.link.sequence, header.link.oldestSequence, header.link.previousSequence,
-		uint64(header.link.previousSize), uint64(header.offset), uint64(len(payload)),
+		uint64(header.link.previousSize), uint64(header.offset), uint64(b.checksummed.size),
 	} {
 		encoded = wire.AppendUint64(encoded, field)
 	}
-	setChecksums(buffer, crc32.Checksum(payload, castagnoli))
+	setChecksums(buffer, b.checksummed.checksum)
 	frame := buffer[:alignUp(int64(len(buffer)))]
 	clear(frame[len(buffer):])
 	return frame

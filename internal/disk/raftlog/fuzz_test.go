@@ -41,7 +41,7 @@ func FuzzReplayFrames(f *testing.F) {
 
 func FuzzDecodeFrameHeader(f *testing.F) {
 	link := segmentLink{sequence: 3, oldestSequence: 1, previousSequence: 2, previousSize: blockSize}
-	f.Add(encodeFrame(resetFrameBuffer(nil), frameHeader{logID: 7, link: link, offset: blockSize})[:frameHeaderSize], int64(blockSize))
+	f.Add(encodeFrame(batch{buffer: resetFrameBuffer(nil)}, frameHeader{logID: 7, link: link, offset: blockSize})[:frameHeaderSize], int64(blockSize))
 	f.Fuzz(func(t *testing.T, block []byte, offset int64) {
 		header, isValid := decodeFrameHeader(block, offset)
 		if !isValid {
@@ -49,7 +49,7 @@ func FuzzDecodeFrameHeader(f *testing.F) {
 		}
 		const sizeOffset = 48
 		require.GreaterOrEqual(t, header.payloadSize, int64(0))
-		require.Equal(t, block[:sizeOffset], encodeFrame(resetFrameBuffer(nil), header)[:sizeOffset])
+		require.Equal(t, block[:sizeOffset], encodeFrame(batch{buffer: resetFrameBuffer(nil)}, header)[:sizeOffset])
 	})
 }
 

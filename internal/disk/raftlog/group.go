@@ -96,6 +96,7 @@ func (g *Group) Append(write Write, done func()) {
 	g.log.mutex.Lock()
 	defer g.log.mutex.Unlock()
 	g.log.schedule(!g.isDropped && g.applyWrite(write, checksums), done)
+	g.log.pending.extendChecksum()
 }
 
 func computeChecksums(checksums []uint32, entries []*raftpb.Entry) []uint32 {

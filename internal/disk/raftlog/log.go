@@ -42,8 +42,8 @@ type Config struct {
 	// OnUnwritable, if not nil, is called after each failed write once Directory is missing,
 	// or writes have failed for 10 s for another reason than a shortage such as a full disk.
 	OnUnwritable func(error)
-	// BeforeWrite, if not nil, may block briefly so that more records share the fsync.
-	BeforeWrite func()
+	// DeferWrite calls start, which does not block. It may do so a little later, so that more records share the fsync.
+	DeferWrite func(start func())
 	// SegmentSize is the size that segments grow to under load. Default 32 MiB.
 	SegmentSize int64
 	// SizeBudget is the size above which ListPins asks for truncation. Default 1 GiB.
@@ -114,6 +114,9 @@ func Open(config Config) (*Log, error) {
 	config.SizeBudget = cmp.Or(config.SizeBudget, 1<<30)
 	config.CacheSize = cmp.Or(config.CacheSize, 64<<20)
 	config.RetryInterval = cmp.Or(config.RetryInterval, 100*time.Millisecond)
+	if config.DeferWrite == nil {
+		config.DeferWrite = func(start func()) { start() }
+	}
 
 	l := &Log{config: config, lastSyncAt: config.Runtime.Now(), lastProgressAt: config.Runtime.Now()}
 	l.writer.targetSize = l.getMinSegmentSize()

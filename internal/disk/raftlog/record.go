@@ -42,6 +42,8 @@ type batch struct {
 	callbacks    []func()
 	needsSync    bool
 	waitingSince time.Duration
+	// checksummed covers the records that Group.Append has read while they were in the CPU cache.
+	checksummed payloadPrefix
 }
 
 func (b *batch) getSize() int64 { return int64(max(0, len(b.buffer)-frameHeaderSize)) }

@@ -140,7 +140,7 @@ func (l *Log) sealPredecessor(newest *segment) {
 	}
 	seal := batch{buffer: resetFrameBuffer(nil)}
 	seal.appendRecordHeader(recordSeal, GroupID{})
-	frame := encodeFrame(seal.buffer, frameHeader{logID: l.logID, link: sealed.link, offset: sealed.size})
+	frame := encodeFrame(seal, frameHeader{logID: l.logID, link: sealed.link, offset: sealed.size})
 	write := func() error {
 		defer l.releaseFiles([]diskRead{{file: sealed.file}})
 		return sealed.file.writeAndSync(frame, sealed.size)

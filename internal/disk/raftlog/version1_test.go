@@ -46,7 +46,7 @@ func newVersion1Node(t *testing.T) (n *testNode, frames []fileRange, state logMo
 					b.appendMetadata(id, []byte("registration"))
 				}
 			}
-			content = append(content, encodeFrame(b.buffer, frameHeader{logID: n.log.logID, link: link, offset: offset})...)
+			content = append(content, encodeFrame(b, frameHeader{logID: n.log.logID, link: link, offset: offset})...)
 			frames = append(frames, fileRange{path, offset, offset + blockSize})
 		}
 		n.writeFile(path, content)

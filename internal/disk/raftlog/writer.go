@@ -45,15 +45,14 @@ func (l *Log) schedule(needsSync bool, done func()) {
 	}
 	if !l.isScheduled && (l.pending.needsSync || len(l.pending.callbacks) > 0) {
 		l.isScheduled = true
-		l.loop.Post(l.flush)
+		l.config.DeferWrite(l.postFlush)
 	}
 }
 
+func (l *Log) postFlush() { l.loop.Post(l.flush) }
+
 // flush runs one round and its callbacks.
 func (l *Log) flush() {
-	if l.config.BeforeWrite != nil {
-		l.config.BeforeWrite()
-	}
 	var callbacks []func()
 	err := l.runIO(func() (err error) {
 		callbacks, err = l.writeRound(false)
@@ -161,13 +160,13 @@ func (l *Log) beginRound(forceSync bool) round {
 // writeFrame writes and syncs r, and returns the segment that holds it.
 func (l *Log) writeFrame(r round) (*segment, error) {
 	if !r.startsSegment {
-		return l.writer.active, l.appendFrame(l.writer.active, r.buffer)
+		return l.writer.active, l.appendFrame(l.writer.active, r.batch)
 	}
 	w := &l.writer
 	target := &segment{file: l.takeFreeFile(), link: r.link, start: r.start, targetSize: w.targetSize}
 	if target.file != nil {
 		r.setFileSize(target.file)
-		err := l.appendFrame(target, r.buffer)
+		err := l.appendFrame(target, r.batch)
 		if err != nil {
 			l.addFreeFile(target.file)
 		}
@@ -179,16 +178,16 @@ func (l *Log) writeFrame(r round) (*segment, error) {
 		return nil, err
 	}
 	r.setFileSize(target.file)
-	if err := l.appendFrame(target, r.buffer); err != nil {
+	if err := l.appendFrame(target, r.batch); err != nil {
 		return nil, errors.Join(err, l.removeSegmentFile(target.file))
 	}
 	w.lastFileNumber = number
 	return target, nil
 }
 
-// appendFrame makes the frame in buffer durable at the end of target.
-func (l *Log) appendFrame(target *segment, buffer []byte) error {
-	frame := encodeFrame(buffer, frameHeader{logID: l.logID, link: target.link, offset: target.size})
+// appendFrame makes the frame of records durable at the end of target.
+func (l *Log) appendFrame(target *segment, records batch) error {
+	frame := encodeFrame(records, frameHeader{logID: l.logID, link: target.link, offset: target.size})
 	if err := target.file.writeAndSync(frame, target.size); err != nil {
 		l.recordFailure(target.file, err)
 		return err

@@ -127,9 +127,6 @@ func (c *connection) sendFrames(queue *sendQueue, idleChecks <-chan time.Time) {
 		}
 		select {
 		case <-queue.wake:
-			if beforeWrite := c.network.config.BeforeWrite; beforeWrite != nil {
-				beforeWrite()
-			}
 		case <-c.context.Done():
 			return
 		case <-idleChecks:

@@ -10,7 +10,7 @@ const queuedFrameOverhead = 64
 
 // sendQueue holds the frames that wait for one connection.
 type sendQueue struct {
-	// wake has a value whenever frames has become non-empty.
+	// wake gets a value after frames has become non-empty.
 	wake chan struct{}
 	// dialed is the last connection that was opened for the queue.
 	dialed atomic.Pointer[connection]
@@ -24,8 +24,8 @@ type sendQueue struct {
 func newSendQueue() *sendQueue { return &sendQueue{wake: make(chan struct{}, 1)} }
 
 // push queues f, or drops it if the queue is full. An empty queue takes a frame
-// of any size. It returns false if the queue has closed.
-func (q *sendQueue) push(f encodedFrame, maxSize int) bool {
+// of any size. If the queue was empty and is open, the caller must call signal.
+func (q *sendQueue) push(f encodedFrame, maxSize int) (isOpen, wasEmpty bool) {
 	size := len(f.bytes) + queuedFrameOverhead
 	q.mutex.Lock()
 	wasEmpty, isClosed := len(q.frames) == 0, q.isClosed
@@ -36,13 +36,16 @@ func (q *sendQueue) push(f encodedFrame, maxSize int) bool {
 	q.mutex.Unlock()
 	if isFull {
 		droppedQueueFull.Inc()
-	} else if wasEmpty {
-		select {
-		case q.wake <- struct{}{}:
-		default:
-		}
 	}
-	return !isClosed
+	return !isClosed, wasEmpty
+}
+
+// signal wakes the goroutine that empties the queue.
+func (q *sendQueue) signal() {
+	select {
+	case q.wake <- struct{}{}:
+	default:
+	}
 }
 
 // takeAll empties the queue, which reuses the memory of spare.

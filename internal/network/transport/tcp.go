@@ -47,8 +47,8 @@ type Config struct {
 	Logger *slog.Logger
 	// QueueSize bounds the bytes that wait for one connection. Default 32 MiB.
 	QueueSize int
-	// BeforeWrite, if not nil, may block briefly so that more messages share the write.
-	BeforeWrite func()
+	// DeferWrite calls start, which does not block. It may do so a little later, so that more messages share the write.
+	DeferWrite func(start func())
 	// IdleTimeout closes a connection after between one and two such periods
 	// without a message. Default 60 s.
 	IdleTimeout time.Duration
@@ -103,6 +103,9 @@ func NewTCP(config Config) *TCP {
 	}
 	if config.Dial == nil {
 		config.Dial = new(net.Dialer).DialContext
+	}
+	if config.DeferWrite == nil {
+		config.DeferWrite = func(start func()) { start() }
 	}
 	if config.OnAddressInUse == nil {
 		config.OnAddressInUse = func(err error) { config.Logger.Error("peers refuse this process", "error", err) }
@@ -200,9 +203,16 @@ func (t *TCP) sendFrame(to keyspace.Address, f encodedFrame) {
 			droppedUnreachable.Inc()
 			return
 		}
-		if queue.push(f, t.config.QueueSize) {
-			return
+		isOpen, wasEmpty := queue.push(f, t.config.QueueSize)
+		switch {
+		case !isOpen:
+			continue
+		case wasEmpty && to == t.address:
+			queue.signal()
+		case wasEmpty:
+			t.config.DeferWrite(queue.signal)
 		}
+		return
 	}
 }
 

@@ -134,10 +134,10 @@ func (s *Sessions) useSessionLocked(address keyspace.Address) *session {
 
 func (s *Sessions) drawToken() uint64 { return s.config.Runtime.Uint64() | 1 }
 
-// Send writes a Header into the first HeaderSize bytes of message, and sends it to the current process of member's
+// Send writes a Header into the first HeaderSize bytes of parts[0], and sends the message to the current process of member's
 // node, or of any node at its address if NodeID is zero. Without a session it drops the message and starts one.
 // It does the same after a broken connection, until a heartbeat has shown whether this process has been set back (S29).
-func (s *Sessions) Send(member keyspace.Replica, channel transport.Channel, message []byte) {
+func (s *Sessions) Send(member keyspace.Replica, channel transport.Channel, parts ...[]byte) {
 	header := Header{FromNode: s.config.NodeID, FromProcess: s.config.Process}
 	s.mutex.RLock()
 	p := s.byAddress[member.Address]
@@ -149,8 +149,8 @@ func (s *Sessions) Send(member keyspace.Replica, channel transport.Channel, mess
 		s.Contact(member.Address)
 		return
 	}
-	appendHeader(message[:0], header)
-	s.config.Network.Send(member.Address, channel, message)
+	appendHeader(parts[0][:0], header)
+	s.config.Network.Send(member.Address, channel, parts...)
 }
 
 // SuspendSends makes Send drop every message until resume is called.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,6 +23,10 @@ func newAppendMessage() *raftpb.Message {
 			{Type: raftpb.EntryConfChange.Enum(), Term: new(uint64(7)), Index: new(uint64(302)), Data: []byte("last")},
 		},
 	}
+}
+
+func encodeRaftMessage(r route, message *raftpb.Message) []byte {
+	return slices.Concat(new(raftEncoder).encode(r, message)...)
 }
 
 func TestRaftMessageRoundTripAliasesInput(t *testing.T) {

@@ -19,9 +19,9 @@ func (h *Host) newSessions() *peer.Sessions {
 	})
 }
 
-// send sends a message that newMessage has built. peer.Sessions.Send says when it is dropped.
-func (h *Host) send(member keyspace.Replica, message []byte) {
-	h.peers.Send(member, messageKind(message[peer.HeaderSize]).getChannel(), message)
+// send sends a message whose first part starts with an envelope. peer.Sessions.Send says when it is dropped.
+func (h *Host) send(member keyspace.Replica, parts ...[]byte) {
+	h.peers.Send(member, messageKind(parts[0][peer.HeaderSize]).getChannel(), parts...)
 }
 
 // sendHeartbeats sends one message to each node that shares a group with this one.

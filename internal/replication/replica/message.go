@@ -59,7 +59,11 @@ func readRoute(reader *wire.Reader) route {
 
 // newMessage returns a message with a blank session header and capacity for its body.
 func newMessage(kind messageKind, r route, bodySize int) []byte {
-	return appendRoute(append(make([]byte, peer.HeaderSize, maxEnvelopeSize+bodySize), byte(kind)), r)
+	return appendEnvelope(make([]byte, 0, maxEnvelopeSize+bodySize), kind, r)
+}
+
+func appendEnvelope(buffer []byte, kind messageKind, r route) []byte {
+	return appendRoute(append(append(buffer, make([]byte, peer.HeaderSize)...), byte(kind)), r)
 }
 
 // envelope is a received message whose body is not yet decoded.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -16,20 +17,36 @@ const (
 	readContextSize = 8
 )
 
-// encodeRaftMessage returns a complete message, built in one allocation.
-func encodeRaftMessage(r route, message *raftpb.Message) []byte {
-	size := maxRaftHeaderSize + len(message.Context)
+// raftEncoder reuses its memory for each message.
+type raftEncoder struct {
+	fields []byte
+	parts  [][]byte
+}
+
+// encode returns a complete message in parts, which are valid until the next call. They
+// refer to the entries' data, so that the transport makes its only copy.
+func (e *raftEncoder) encode(r route, message *raftpb.Message) (parts [][]byte) {
+	size := maxEnvelopeSize + maxRaftHeaderSize + len(message.Context) + len(message.Entries)*maxEntryHeaderSize
+	e.fields = slices.Grow(e.fields[:0], size)
+	fields := appendBool(append(appendEnvelope(e.fields, kindRaft, r), byte(message.GetType())), message.GetReject())
+	fields = appendUvarints(fields, message.GetTerm(), message.GetLogTerm(), message.GetIndex(), message.GetCommit(), message.GetRejectHint())
+	fields = wire.AppendUvarint(wire.AppendBytes(fields, message.Context), len(message.Entries))
+	clear(e.parts)
+	e.parts = append(e.parts[:0], fields)
 	for _, entry := range message.Entries {
-		size += maxEntryHeaderSize + len(entry.Data)
+		fields = appendEntryHeader(fields[len(fields):], entry)
+		e.parts = append(e.parts, fields, entry.Data)
 	}
-	buffer := appendBool(append(newMessage(kindRaft, r, size), byte(message.GetType())), message.GetReject())
-	buffer = appendUvarints(buffer, message.GetTerm(), message.GetLogTerm(), message.GetIndex(), message.GetCommit(), message.GetRejectHint())
-	return appendEntries(wire.AppendBytes(buffer, message.Context), message.Entries)
+	return e.parts
+}
+
+func appendEntryHeader(buffer []byte, entry *raftpb.Entry) []byte {
+	return appendUvarints(append(buffer, byte(entry.GetType())), entry.GetTerm(), uint64(len(entry.Data)))
 }
 
 func appendEntries(buffer []byte, entries []*raftpb.Entry) []byte {
 	return appendList(buffer, entries, func(buffer []byte, entry *raftpb.Entry) []byte {
-		return wire.AppendBytes(wire.AppendUvarint(append(buffer, byte(entry.GetType())), entry.GetTerm()), entry.Data)
+		return append(appendEntryHeader(buffer, entry), entry.Data...)
 	})
 }
 

@@ -281,7 +281,7 @@ func (r *replica) sendRaftMessage(message *raftpb.Message) {
 		}
 		f.omitRepeatedEntries(message)
 	}
-	r.host.send(member, encodeRaftMessage(route{r.shard, r.id, member.ID}, message))
+	r.host.send(member, r.encoder.encode(route{r.shard, r.id, member.ID}, message)...)
 }
 
 func (r *replica) handleRoleChange(isNewTerm bool) {

@@ -96,6 +96,7 @@ type replica struct {
 	isFlushScheduled  bool
 	isTimerArmed      bool
 	flushTask         func()
+	encoder           raftEncoder
 
 	machine      StateMachine
 	machineGroup *machineGroup

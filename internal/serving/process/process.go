@@ -32,6 +32,10 @@ func (o *Options) AddFlags(flags *pflag.FlagSet, memoryPercent int) {
 	flags.Uint16Var(&o.CoreCount, "cores", 0, "`count` of cores to use at most, for a shared machine (default all)")
 }
 
+// heapProfileInterval is the mean number of allocated bytes between two samples of the heap profile.
+// At the runtime's default of 512 KiB, their stack traces take 1% of a busy process's CPU.
+const heapProfileInterval = 8 << 20
+
 // Start configures the process-wide logger and garbage collector, and logs the version.
 func (o Options) Start(role string, logOutput io.Writer) *slog.Logger {
 	// The runtime otherwise ends a process at its first write to a standard error without a reader.
@@ -39,6 +43,7 @@ func (o Options) Start(role string, logOutput io.Writer) *slog.Logger {
 	logger := slog.New(slog.NewTextHandler(logOutput, &slog.HandlerOptions{Level: o.LogLevel}))
 	slog.SetDefault(logger)
 	runtime.GOMAXPROCS(int(o.CoreCount))
+	runtime.MemProfileRate = heapProfileInterval
 	if o.Memory > 0 {
 		TuneGarbageCollector(o.Memory)
 	}

@@ -98,7 +98,7 @@ func Run(ctx context.Context, config Config) error {
 	network = transport.NewTCP(transport.Config{
 		Listener: config.Listener, Advertise: config.Advertise, TLS: config.Credentials.Member,
 		Logger: config.Logger, QueueSize: memory.PeerQueueBytes, Dial: config.Dial, OnAddressInUse: fail,
-		BeforeWrite: runtime.WaitUntilIdle,
+		DeferWrite: runtime.AfterIdle,
 	})
 	defer network.Close()
 	directory, err := node.OpenDirectory(config.DataDirectory, fail)
@@ -133,7 +133,7 @@ func Run(ctx context.Context, config Config) error {
 		MemoryBudget: int64(config.MemoryBudget), Meta: config.Meta,
 		// The log's loop blocks in fsync, so it stays outside the group.
 		TuneHost: func(host *replica.Config) {
-			host.Log.Runtime, host.Log.BeforeWrite = runtime.System, runtime.WaitUntilIdle
+			host.Log.Runtime, host.Log.DeferWrite = runtime.System, runtime.AfterIdle
 			host.ScrubInterval = config.ScrubInterval
 		},
 		OnFatal: func(err error) { fail(fmt.Errorf("data directory %s: %w", config.DataDirectory, err)) },
