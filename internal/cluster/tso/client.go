@@ -60,9 +60,9 @@ type ClientConfig struct {
 	IsServer bool
 }
 
-// Client implements txn.Oracle. An idle client sends a call from the caller's goroutine. A busy one
-// sends from its loop, no more often than the oracle asks, so that all calls of the process share requests.
-// Calls complete on the network's goroutine.
+// Client implements txn.Oracle. All calls of the process share requests, which it sends no more often
+// than the oracle asks. The call of an idle client or of a new batch is sent from the caller's goroutine,
+// with those that wait, and any other from the client's loop. Calls complete on the network's goroutine.
 type Client struct {
 	config ClientConfig
 	loop   loop.Loop
@@ -128,14 +128,20 @@ func (c *Client) startCall(started call) {
 		c.isTimerRunning = true
 		c.loop.After(checkInterval, c.checkProgress)
 	}
-	isIdle := len(c.inFlight) == 0 && c.requestInterval == 0 && !c.isSendScheduled
-	if !isIdle {
+	isNewBatch := started.count == 0 && !started.batch.isRecovery
+	sendsNow := len(c.inFlight) == 0 && c.requestInterval == 0 || isNewBatch && c.getDelayLocked(started.startedAt) <= 0
+	if !sendsNow {
 		c.scheduleSendLocked(started.startedAt)
 	}
 	c.mutex.Unlock()
-	if isIdle {
+	if sendsNow {
 		c.sendWaiting(started.startedAt)
 	}
+}
+
+// getDelayLocked returns the time until the next request may be sent.
+func (c *Client) getDelayLocked(now time.Duration) time.Duration {
+	return c.lastRequestAt + c.requestInterval - now
 }
 
 // scheduleSendLocked makes the loop send the waiting calls, and those that join them, once requestInterval allows it.
@@ -144,7 +150,7 @@ func (c *Client) scheduleSendLocked(now time.Duration) {
 		return
 	}
 	c.isSendScheduled = true
-	if delay := c.lastRequestAt + c.requestInterval - now; delay > 0 {
+	if delay := c.getDelayLocked(now); delay > 0 {
 		c.loop.After(delay, c.sendOnSchedule)
 	} else {
 		c.loop.Post(c.sendOnSchedule)

@@ -98,3 +98,14 @@ func TestOnlyBusyClientsOfOneKindAreDelayed(t *testing.T) {
 	f.runCalls(servers, serverRequestBudget/4, time.Second)
 	require.Less(t, f.runCalls(servers, serverRequestBudget/4, time.Second), 4*f.roundLatency, "after the peak")
 }
+
+func TestNewBatchTakesTheWaitingCallsAtOnce(t *testing.T) {
+	f := newFixture(t, 1, simenv.NetworkConditions{})
+	f.startCall(1, func(keyspace.Timestamp) {})
+	requestCount := f.countRequests()
+	f.startCall(1, func(keyspace.Timestamp) {})
+	f.startBatchCall(7, false, func(keyspace.Timestamp) {})
+	require.Equal(t, 1, *requestCount)
+	f.waitForCalls()
+	require.Equal(t, 1, *requestCount)
+}
