@@ -79,6 +79,8 @@ const (
 	// OpRestoreList is an OpRestore for each row of the RestoreList in Value. The reply's Value has the
 	// index of each row that needs an OpRestore of its own, as a uvarint. Key is that of the first row.
 	OpRestoreList
+	// OpReadSettled returns a SettledRow for each key of the KeyList in Value, at a snapshot up to StartTS. It waits for no lock (S40).
+	OpReadSettled
 	opCount
 )
 

@@ -27,7 +27,7 @@ const (
 
 	// These are in the source, and several edits replace them.
 	raiseCommitFloor = "f.Push(pushTS)"
-	observeRead      = "l.evaluator.Floors.ObserveRead(r.StartTS, pushTS)"
+	observeRead      = "l.observeRead(r.StartTS, pushTS)"
 	closeAttempt     = "e.Floors.closeAttempt(startTS)"
 	startLeader      = "l.requestStartFloor()\n\treturn l"
 	commitAnswered   = "a.askPrimary(kv.OpCommitAnswered, a.worker.getDeadline())"

@@ -32,6 +32,23 @@ func startSlowCluster(t *testing.T, oneWayDelay time.Duration, settings scenario
 	return o
 }
 
+// followFeed reports, for each order that the first gateway's feed sends, the time since its placement.
+func (o *overload) followFeed(addLatency func(time.Duration)) {
+	service := o.gateways[0].service
+	watch, err := service.WatchOrders(new(jorvikv1.WatchOrdersRequest))
+	require.NoError(o.t, err)
+	consumerLoop := service.Feed.Runtime.NewLoop("consumer")
+	var receive func(*jorvikv1.WatchOrdersResponse, error)
+	receive = func(response *jorvikv1.WatchOrdersResponse, err error) {
+		require.NoError(o.t, err)
+		for _, changed := range response.Orders {
+			addLatency(service.Feed.Runtime.WallTime().Sub(changed.PlacedAt.AsTime()))
+		}
+		consumerLoop.After(watch.GetDelay(), func() { watch.ReadNext(receive) })
+	}
+	watch.ReadNext(receive)
+}
+
 func TestFeedOfManyShardsKeepsUpOnASlowNetwork(t *testing.T) {
 	t.Parallel()
 	const orderCount = 20_000
@@ -41,20 +58,8 @@ func TestFeedOfManyShardsKeepsUpOnASlowNetwork(t *testing.T) {
 		return !schema.TableOrder.Range().Contains(route.Range.Start)
 	}), 96, "order shards")
 
-	service := o.gateways[0].service
-	watch, err := service.WatchOrders(new(jorvikv1.WatchOrdersRequest))
-	require.NoError(t, err)
-	consumerLoop := service.Feed.Runtime.NewLoop("consumer")
 	var latencies []time.Duration
-	var receive func(*jorvikv1.WatchOrdersResponse, error)
-	receive = func(response *jorvikv1.WatchOrdersResponse, err error) {
-		require.NoError(t, err)
-		for _, changed := range response.Orders {
-			latencies = append(latencies, service.Feed.Runtime.WallTime().Sub(changed.PlacedAt.AsTime()))
-		}
-		consumerLoop.After(watch.GetDelay(), func() { watch.ReadNext(receive) })
-	}
-	watch.ReadNext(receive)
+	o.followFeed(func(latency time.Duration) { latencies = append(latencies, latency) })
 	o.RunFor(2 * time.Second)
 	stream := o.startStream(newCartShape(1), orderCount, 2*time.Second).waitForAnswers()
 	o.RunFor(time.Second)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -41,6 +42,8 @@ type overload struct {
 	orderCount, probeCount int
 	// holdTimeout is that of every order.
 	holdTimeout time.Duration
+	// shopperCount, unless zero, replaces catalogSize as the number of shoppers who order.
+	shopperCount int
 }
 
 // runOverload runs trace, and then requires that no order is unknown and that only those answered "committed" exist.
@@ -184,7 +187,8 @@ func (o *overload) startStream(shape orderShape, count int, duration time.Durati
 func (s *orderStream) placeOrder(shape orderShape, sentAt time.Duration) {
 	s.orderCount++
 	request := &jorvikv1.PlaceOrderRequest{
-		OrderId: formatID("order", s.orderCount), ShopperId: formatID("shopper", s.Random().IntN(catalogSize)), Amount: 1, Lines: shape(s.overload),
+		OrderId: formatID("order", s.orderCount), ShopperId: formatID("shopper", s.Random().IntN(cmp.Or(s.shopperCount, catalogSize))),
+		Amount: 1, Lines: shape(s.overload),
 		HoldTimeoutMs: uint32(s.holdTimeout.Milliseconds()),
 	}
 	s.sendOrder(request, sentAt)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/prefetch"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
@@ -12,7 +13,7 @@ import (
 // filter, and report a key as unknown if it needs the disk. A Reader then finds it in the background.
 
 // maxInlineCellCount bounds the buffered cells that a lookup on the loop visits.
-const maxInlineCellCount = 64
+const maxInlineCellCount = 512
 
 func (s *State) prefetchBuffered(hash uint64) {
 	s.active.prefetchHead(hash)
@@ -82,4 +83,40 @@ func (s *State) ReadInMemory(key []byte, snapshotTS keyspace.Timestamp) (row kv.
 	}
 	isKnown = s.visitInMemory(key, hash, func(cell storage.Cell) (bool, error) { return addVisibleCell(&row, cell, snapshotTS) })
 	return row, isKnown
+}
+
+// PrefetchReads starts the cache misses of ReadInMemory for up to GroupSize keys.
+func (s *State) PrefetchReads(keys [][]byte) {
+	for _, key := range keys {
+		if !s.keys.Contains(keyspace.GetPosition(key)) {
+			continue
+		}
+		if s.prefetchLookup(key, hashKey(key)); s.mayBeResident(key) {
+			s.table.QueuePrefetch(key)
+		}
+	}
+	if s.table != nil {
+		s.table.Prefetch()
+	}
+}
+
+// FindOldestLocks is FindOldestLock for up to GroupSize keys, whose cache misses overlap.
+func (e *Evaluator) FindOldestLocks(keys [][]byte, locks *[GroupSize]*Lock) {
+	var hashes [GroupSize]uint64
+	for i, key := range keys {
+		hashes[i] = hashKey(key)
+		e.rows.prefetchSlot(hashes[i])
+	}
+	for _, hash := range hashes[:len(keys)] {
+		if row, _ := e.rows.findCandidate(hash, uint32(hash)); row != nil {
+			prefetch.Object(row)
+		}
+	}
+	for i, key := range keys {
+		locks[i] = nil
+		if row := e.rows.find(key, hashes[i]); row != nil && row.OldestLock() != nil {
+			locks[i] = row.OldestLock()
+			prefetch.Object(&locks[i].Slot)
+		}
+	}
 }

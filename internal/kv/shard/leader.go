@@ -41,6 +41,7 @@ type leader struct {
 	pushQueue
 	// blockedReads wait for locks.
 	blockedReads []read
+	settledReads
 	settlement
 }
 
@@ -176,6 +177,8 @@ func (l *leader) handleHashed(r *request, keyHash uint64) {
 		l.restoreListed(r)
 	case r.Op.IsRead():
 		l.startRead(r)
+	case r.Op == kv.OpReadSettled:
+		l.startSettledRead(r)
 	case r.Op == kv.OpSetSafePoint:
 		l.evaluator.SetSafePoint(r.StartTS)
 		l.startRead(r)

@@ -23,6 +23,8 @@ type read struct {
 	// blockerSlot is that of the lock that last blocked it, which each round examines before it searches again.
 	blockerSlot kv.LockSlot
 	bounds      kv.ScanBounds
+	// settledSnapshots has the snapshot of each key of an OpReadSettled.
+	settledSnapshots []keyspace.Timestamp
 }
 
 func (l *leader) startRead(r *request) {
@@ -34,7 +36,7 @@ func (l *leader) startRead(r *request) {
 			return
 		}
 		started.bounds = bounds
-		l.evaluator.Floors.ObserveRead(r.StartTS, pushTS)
+		l.observeRead(r.StartTS, pushTS)
 	}
 	if !l.tryUnblock(&started) {
 		started.HasWaited = true

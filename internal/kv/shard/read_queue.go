@@ -53,6 +53,8 @@ func (l *leader) executeReads(reads []read, replies *outbox) {
 			if len(l.queuedScans) <= flow.MaxQueuedLoads {
 				l.queuedScans = append(l.queuedScans, *r)
 			}
+		case r.Op == kv.OpReadSettled:
+			l.answerSettledRead(r, replies)
 		case !l.answerFromMemory(r, replies):
 			keyReads = append(keyReads, *r)
 		}

@@ -40,7 +40,7 @@ type settlement struct {
 // scheduleTimers sets timers only while there is something to time, so that an
 // idle shard costs nothing.
 func (l *leader) scheduleTimers() {
-	if len(l.queues) > 0 || len(l.blockedReads) > 0 {
+	if len(l.queues) > 0 || len(l.blockedReads) > 0 || l.now < l.settleAllUntil && l.evaluator.LockCount() > 0 {
 		l.setTimer(&l.isBlockerTimerSet, blockerInterval, (*leader).settleBlockers)
 	}
 	if l.evaluator.HasRows() {
@@ -75,7 +75,14 @@ func (l *leader) settleBlockers() {
 			lock = lock.NextInRow()
 		}
 	}
-	l.pruneQueues()
+	if l.pruneQueues(); l.now < l.settleAllUntil {
+		for _, lock := range l.evaluator.GetLocks() {
+			if !settleIfStale(lock) {
+				break
+			}
+		}
+		return
+	}
 	for i := range l.blockedReads {
 		for lock := range l.getBlockers(&l.blockedReads[i]) {
 			if !settleIfStale(lock) {

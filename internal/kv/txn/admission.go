@@ -133,7 +133,7 @@ func (w *worker) admitRead(read *snapshotRead, keyCount int, done func(ReadResul
 		w.readKeyCount -= read.chargedKeyCount
 		done(result)
 	}
-	w.waiting.reads = append(w.waiting.reads, read)
+	w.queueRead(read)
 }
 
 func (w *worker) admitQueued() {

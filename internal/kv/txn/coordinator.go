@@ -54,6 +54,7 @@ type Coordinator struct {
 	firstSession kv.SessionID
 	workers      []*worker
 	nextWorker   atomic.Uint64
+	lastPushTS   atomic.Uint64
 }
 
 // NewCoordinator returns the process's Coordinator, which handles
@@ -64,6 +65,7 @@ func NewCoordinator(config Config) *Coordinator {
 	for i := range max(config.LoopCount, 1) {
 		workerLoop := config.Runtime.NewLoop(fmt.Sprintf("coordinator-%d", i))
 		c.workers = append(c.workers, newWorker(&c.config, workerLoop, c.firstSession+kv.SessionID(i)))
+		c.workers[i].lastPushTS = &c.lastPushTS
 	}
 	config.Network.Handle(transport.ChannelShardReply, c.handleReplies)
 	config.Network.OnDisconnect(func(peer keyspace.Address) {

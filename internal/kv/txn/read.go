@@ -3,15 +3,19 @@ package txn
 import (
 	"bytes"
 	"fmt"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/jorvik-market/jorvik/internal/base/flow"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/prefetch"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/kv/router"
 )
 
-// snapshotRead is a Read or a Scan. It starts with a fresh timestamp, which is
-// either its snapshot or the proof that the oracle has reached it (S11).
+// snapshotRead is a Read or a Scan. It needs an issued timestamp, which is either its
+// snapshot or the proof that the oracle has reached it (S11).
 type snapshotRead struct {
 	keys   [][]byte
 	scan   *ScanRequest
@@ -24,6 +28,17 @@ type snapshotRead struct {
 	worker          *worker
 	chargedKeyCount int
 	sheddingGroup   router.SheddingGroup
+	hasStarted      bool
+}
+
+// readState is what a worker's reads share.
+type readState struct {
+	// lastPushTS is the highest push_ts of all workers.
+	lastPushTS *atomic.Uint64
+	// unprovenReads have a snapshot, and start with the first reply of the oracle that is above it.
+	unprovenReads []*snapshotRead
+	// sharedReads is the scratch space of startReads. Its key is the hash of a row's key.
+	sharedReads map[uint64]*keyRead
 }
 
 // Read returns the rows of keys at snapshotTS, or at a fresh snapshot if that is
@@ -39,30 +54,65 @@ func (c *Coordinator) Scan(request ScanRequest, done func(ReadResult)) {
 	c.dispatch(func(w *worker) { w.admitScan(read, done) })
 }
 
+// queueRead asks the oracle only for a fresh snapshot, or for one above every push_ts so far.
+func (w *worker) queueRead(read *snapshotRead) {
+	if snapshotTS := read.result.SnapshotTS; snapshotTS != 0 {
+		if pushTS := keyspace.Timestamp(w.lastPushTS.Load()); snapshotTS < pushTS {
+			w.startRead(read, snapshotTS, pushTS, false)
+			return
+		}
+		w.unprovenReads = append(w.unprovenReads, read)
+	}
+	w.waiting.reads = append(w.waiting.reads, read)
+}
+
 // startReads starts reads that own the timestamps after first, one each. Nothing
 // commits at those, so all fresh ones can read at first and share their keys. pushTS
 // is above them all (S18).
 func (w *worker) startReads(reads []*snapshotRead, first, pushTS keyspace.Timestamp) {
-	var shared map[string]*keyRead
-	if len(reads) > 1 {
-		shared = map[string]*keyRead{}
+	for last := w.lastPushTS.Load(); last < uint64(pushTS) && !w.lastPushTS.CompareAndSwap(last, uint64(pushTS)); {
+		last = w.lastPushTS.Load()
+	}
+	unproven := w.unprovenReads
+	w.unprovenReads = nil
+	for _, read := range unproven {
+		switch {
+		case read.hasStarted:
+		case read.result.SnapshotTS <= first:
+			w.startRead(read, read.result.SnapshotTS, pushTS, false)
+		default:
+			w.unprovenReads = append(w.unprovenReads, read)
+		}
 	}
 	for i, read := range reads {
-		read.pushTS = pushTS
 		switch snapshotTS := read.result.SnapshotTS; {
-		case snapshotTS > first:
-			read.done(ReadResult{Err: fmt.Errorf("%w: snapshot_ts %d is above the oracle's timestamp %d", ErrSnapshotOutOfRange, snapshotTS, first)})
+		case read.hasStarted:
 		case snapshotTS != 0:
-			w.startRead(read, snapshotTS, nil)
+			read.fail(fmt.Errorf("%w: snapshot_ts %d is above the oracle's timestamp %d", ErrSnapshotOutOfRange, snapshotTS, first))
 		default:
 			read.result.SnapshotTS = first + 1 + keyspace.Timestamp(i)
-			w.startRead(read, first, shared)
+			w.startRead(read, first, pushTS, len(reads) > 1)
 		}
+	}
+	if len(w.sharedReads) > maxSharedReadCount {
+		w.sharedReads = nil
+	}
+	clear(w.sharedReads)
+}
+
+// maxSharedReadCount bounds the map that a worker keeps and clears.
+const maxSharedReadCount = 512
+
+// fail ends a read that waits for the oracle.
+func (r *snapshotRead) fail(err error) {
+	if !r.hasStarted {
+		r.hasStarted = true
+		r.done(ReadResult{Err: err})
 	}
 }
 
-func (w *worker) startRead(read *snapshotRead, snapshotTS keyspace.Timestamp, shared map[string]*keyRead) {
-	if read.scan != nil {
+func (w *worker) startRead(read *snapshotRead, snapshotTS, pushTS keyspace.Timestamp, isShared bool) {
+	if read.hasStarted, read.pushTS = true, pushTS; read.scan != nil {
 		w.startScan(read, snapshotTS)
 		return
 	}
@@ -70,46 +120,53 @@ func (w *worker) startRead(read *snapshotRead, snapshotTS keyspace.Timestamp, sh
 	if len(read.keys) == 0 {
 		read.done(read.result)
 	}
+	keyReads := make([]keyRead, len(read.keys))
 	for i, key := range read.keys {
-		started := shared[string(key)]
-		if started == nil {
-			started = &keyRead{key: key, snapshotTS: snapshotTS}
-			kv.AppendPushTS(started.value[:0], read.pushTS)
-			w.router.AllowShedding(w.router.Send(keyspace.GetPosition(key), started, 0, w.getDeadline()), &read.sheddingGroup)
-			if shared != nil {
-				shared[string(key)] = started
-			}
+		added := &keyReads[i]
+		*added = keyRead{read: read, index: i, snapshotTS: snapshotTS}
+		if !isShared || !w.joinKeyRead(key, added) {
+			w.router.AllowShedding(w.router.Send(keyspace.GetPosition(key), added, 0, w.getDeadline()), &read.sheddingGroup)
 		}
-		started.receivers = append(started.receivers, rowReceiver{read, i})
 	}
 }
 
-// keyRead is the router.Handler of one OpRead.
-type keyRead struct {
-	key        []byte
-	snapshotTS keyspace.Timestamp
-	value      [8]byte
-	receivers  []rowReceiver
+// joinKeyRead reports whether added will get the reply to an earlier read of key.
+func (w *worker) joinKeyRead(key []byte, added *keyRead) (hasJoined bool) {
+	hash := xxhash.Sum64(key)
+	if sent := w.sharedReads[hash]; sent != nil && bytes.Equal(sent.read.keys[sent.index], key) {
+		added.next, sent.next = sent.next, added
+		return true
+	}
+	if w.sharedReads == nil {
+		w.sharedReads = map[uint64]*keyRead{}
+	}
+	w.sharedReads[hash] = added
+	return false
 }
 
-type rowReceiver struct {
-	read  *snapshotRead
-	index int
+// keyRead is one key of a read, and the router.Handler of its OpRead.
+type keyRead struct {
+	read       *snapshotRead
+	index      int
+	snapshotTS keyspace.Timestamp
+	// next links the reads that share the reply.
+	next *keyRead
 }
 
 func (k *keyRead) AppendCommand(buffer []byte, id kv.RequestID, _ int) []byte {
-	return kv.AppendCall(buffer, id, kv.OpRead, k.snapshotTS, k.key, k.value[:])
+	var value [8]byte
+	return kv.AppendCall(buffer, id, kv.OpRead, k.snapshotTS, k.read.keys[k.index], kv.AppendPushTS(value[:0], k.read.pushTS))
 }
 
-func (k *keyRead) Prefetch(int) {}
+func (k *keyRead) Prefetch(int) { prefetch.Object(k) }
 
 func (k *keyRead) HandleReply(_ int, reply *kv.Reply) {
 	var row kv.Row
 	err := getReadError(newResult(reply), k.snapshotTS)
 	if err == nil {
-		row, err = kv.DecodeRow(k.key, reply.Value)
+		row, err = kv.DecodeRow(k.read.keys[k.index], reply.Value)
 	}
-	for _, receiver := range k.receivers {
+	for receiver := k; receiver != nil; receiver = receiver.next {
 		read := receiver.read
 		read.result.Rows[receiver.index] = row
 		read.chargedKeyCount--

@@ -20,6 +20,7 @@ var (
 type attemptRecovery struct {
 	worker  *worker
 	primary kv.Lock
+	keys    [][]byte
 	// votes has those of the secondaries in their order, and then that of the oracle.
 	votes []vote
 	// done is nil after the result.
@@ -44,7 +45,7 @@ func (c *Coordinator) RecoverAttempt(primary kv.Lock, done func(kv.Settlement, e
 			done(kv.Settlement{}, fmt.Errorf("keys of the attempt with start_ts %d: %w", primary.StartTS, err))
 			return
 		}
-		r := &attemptRecovery{worker: w, primary: primary, votes: make([]vote, len(keys)+1), done: done}
+		r := &attemptRecovery{worker: w, primary: primary, keys: keys, votes: make([]vote, len(keys)+1), done: done}
 		isAbandoned := w.abandonsRecovery()
 		if isAbandoned {
 			r.finish(kv.Settlement{}, errAbandoned)
@@ -129,8 +130,42 @@ func (r *attemptRecovery) commitBelow(deadline, commitTS keyspace.Timestamp) {
 
 func (r *attemptRecovery) finish(settlement kv.Settlement, err error) {
 	r.done(settlement, err)
-	r.done = nil
+	if r.done = nil; err == nil {
+		r.settleSecondaries()
+	}
 }
+
+// settleSecondaries does at once for every other key what its leader would do after its own timeout: it
+// asks the primary, and goes by the reply alone (S2).
+func (r *attemptRecovery) settleSecondaries() {
+	w, startTS := r.worker, r.primary.StartTS
+	w.send(&call{op: kv.OpRollbackPrimary, key: r.primary.Key, timestamp: startTS, done: func(result Result) {
+		if result.Err != nil {
+			return
+		}
+		for _, key := range r.keys {
+			w.router.Send(keyspace.GetPosition(key), &secondarySettlement{key, startTS, result.CommitTS}, 0, w.getDeadline())
+		}
+	}})
+}
+
+// secondarySettlement is the router.Handler that commits a secondary, or rolls it back if commitTS is zero.
+type secondarySettlement struct {
+	key               []byte
+	startTS, commitTS keyspace.Timestamp
+}
+
+func (s *secondarySettlement) AppendCommand(buffer []byte, id kv.RequestID, _ int) []byte {
+	if s.commitTS == 0 {
+		return kv.AppendCall(buffer, id, kv.OpRollbackSecondary, s.startTS, s.key, nil)
+	}
+	const hasWaited = true // The lock's lifetime includes a timeout, so it is no sample.
+	return kv.AppendCommit(buffer, id, kv.OpCommitSecondary, s.startTS, s.commitTS, hasWaited, s.key)
+}
+
+func (*secondarySettlement) Prefetch(int) {}
+
+func (*secondarySettlement) HandleReply(int, *kv.Reply) {}
 
 // CloseFastAttempts returns once no attempt up to startTS has or can get a fast primary
 // lock, so that none of them needs its batch's record (S25).

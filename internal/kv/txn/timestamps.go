@@ -132,7 +132,7 @@ func (w *worker) failTimestamps(batch timestampBatch, err error) {
 			starting.abort(Result{Err: err})
 		}
 		for _, read := range failed.reads {
-			read.done(ReadResult{Err: err})
+			read.fail(err)
 		}
 	}
 }

@@ -25,6 +25,7 @@ type worker struct {
 
 	admission
 	timestamps
+	readState
 	slowAttempts
 	// lockedAttempts are in stateLocked, or have just got the timestamp of their batch.
 	lockedAttempts []*attempt

@@ -23,6 +23,7 @@ import (
 
 // mockCluster is the shards, the oracle and the directory of a Feed, on a simulated clock.
 type mockCluster struct {
+	query.Coordinator
 	*simenv.Simulator
 	t      *testing.T
 	feed   *Feed

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"errors"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -23,23 +24,27 @@ func (r *Reader) ReadCursorSnapshot(done func(txn.ReadResult)) {
 			return
 		}
 		taggedTS := first.SnapshotTS.WithTag(uint64(r.Metadata.GetClusterID()))
-		r.waitForTag(first.SnapshotTS, taggedTS, time.Millisecond, done)
+		if taggedTS < first.SnapshotTS {
+			done(first)
+			return
+		}
+		r.waitForTag(first, taggedTS, time.Millisecond, done)
 	})
 }
 
-// waitForTag returns taggedTS once the oracle has passed it, and doubles delay until then.
-func (r *Reader) waitForTag(freshTS, taggedTS keyspace.Timestamp, delay time.Duration, done func(txn.ReadResult)) {
+// waitForTag returns taggedTS once the oracle has passed it, and doubles delay until then. Any reply of
+// the oracle to this gateway can show that, so under load it takes less than a round trip.
+func (r *Reader) waitForTag(fresh txn.ReadResult, taggedTS keyspace.Timestamp, delay time.Duration, done func(txn.ReadResult)) {
 	r.Loop.After(delay, func() {
-		r.Coordinator.Read(0, nil, func(later txn.ReadResult) {
+		r.Coordinator.Read(taggedTS, nil, func(tagged txn.ReadResult) {
 			switch {
-			case later.Err != nil || taggedTS < freshTS:
-			case taggedTS < later.SnapshotTS:
-				later.SnapshotTS = taggedTS
+			case !errors.Is(tagged.Err, txn.ErrSnapshotOutOfRange):
+				done(tagged)
 			case 2*delay < maxTagWait && taggedTS.Time().Sub(r.Runtime.WallTime()) < maxTagWait:
-				r.waitForTag(freshTS, taggedTS, 2*delay, done)
-				return
+				r.waitForTag(fresh, taggedTS, 2*delay, done)
+			default:
+				done(fresh)
 			}
-			done(later)
 		})
 	})
 }

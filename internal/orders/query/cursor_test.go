@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -38,8 +39,12 @@ type aheadOracle struct {
 	minTS keyspace.Timestamp
 }
 
-func (o aheadOracle) Read(_ keyspace.Timestamp, _ [][]byte, done func(txn.ReadResult)) {
-	done(txn.ReadResult{SnapshotTS: max(o.minTS, keyspace.NewTimestamp(o.service.Runtime.WallTime()))})
+func (o aheadOracle) Read(snapshotTS keyspace.Timestamp, _ [][]byte, done func(txn.ReadResult)) {
+	if freshTS := max(o.minTS, keyspace.NewTimestamp(o.service.Runtime.WallTime())); snapshotTS > freshTS {
+		done(txn.ReadResult{Err: txn.ErrSnapshotOutOfRange})
+	} else {
+		done(txn.ReadResult{SnapshotTS: cmp.Or(snapshotTS, freshTS)})
+	}
 }
 
 func TestCursorHasATagAfterAFailoverOfTheOracle(t *testing.T) {

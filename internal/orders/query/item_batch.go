@@ -41,7 +41,7 @@ func (r *Reader) BatchGetRecentItems(request *jorvikv1.BatchGetItemsRequest, don
 		return
 	}
 	now, staleness := loop.GetInstant(r.Runtime), time.Duration(request.MaxStalenessMs)*time.Millisecond
-	results := make([]*itemResult, len(request.ItemIds))
+	results := make([]itemResult, len(request.ItemIds))
 	// openCount counts the items that are waited for, and the loop below.
 	var openCount atomic.Int64
 	openCount.Store(1)
@@ -51,29 +51,29 @@ func (r *Reader) BatchGetRecentItems(request *jorvikv1.BatchGetItemsRequest, don
 		}
 	}
 	for index, itemID := range request.ItemIds {
-		result := r.lookUpItem(itemID, now, staleness, func() func(*itemResult) {
+		result := r.lookUpItem(itemID, now, staleness, func() func(itemResult) {
 			if request.CachedOnly {
 				return nil
 			}
 			openCount.Add(1)
-			return func(result *itemResult) {
+			return func(result itemResult) {
 				results[index] = result
 				finishOne()
 			}
 		})
-		if result != nil {
+		if result.isSet() {
 			results[index] = result
 		}
 	}
 	finishOne()
 }
 
-// buildItemBatch takes a nil result for an item that is not cached.
-func buildItemBatch(itemIDs []string, results []*itemResult) (*jorvikv1.BatchGetItemsResponse, error) {
+// buildItemBatch takes a result that is not set for an item that is not cached.
+func buildItemBatch(itemIDs []string, results []itemResult) (*jorvikv1.BatchGetItemsResponse, error) {
 	response := &jorvikv1.BatchGetItemsResponse{Items: make([]*jorvikv1.Item, 0, len(results))}
 	for index, result := range results {
 		switch {
-		case result == nil:
+		case !result.isSet():
 			response.UncachedItemIds = append(response.UncachedItemIds, itemIDs[index])
 		case result.hasFailed():
 			return nil, result.err

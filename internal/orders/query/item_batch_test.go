@@ -134,3 +134,19 @@ func TestRefreshesHaveALimitAndEndWithAFailure(t *testing.T) {
 	require.LessOrEqual(t, c.readCount-readCount, maxRefreshesPerTick)
 	require.Len(t, c.readCached(t, itemIDs...), len(itemIDs))
 }
+
+func TestLockedItemStaysCachedAndDelaysNoOther(t *testing.T) {
+	c := newSteadyStore()
+	for _, lockAge := range []time.Duration{60 * time.Millisecond, -1} {
+		c.lockAges["lamp"] = lockAge
+		for step := range 200 {
+			c.RunFor(7 * time.Millisecond)
+			if uncachedIDs := c.readCached(t, "lamp", "rug"); step >= 100 {
+				require.Empty(t, uncachedIDs, "lock age %v", lockAge)
+			}
+		}
+	}
+	c.unansweredItemID, c.lockAges["lamp"] = "lamp", 500*time.Millisecond
+	c.RunFor(time.Second)
+	require.Equal(t, []string{"lamp"}, c.readCached(t, "lamp", "rug"))
+}

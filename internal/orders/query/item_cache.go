@@ -11,9 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
-	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/loop"
-	"github.com/jorvik-market/jorvik/internal/orders/schema"
 )
 
 const (
@@ -21,7 +19,7 @@ const (
 	maxItemsPerPartition    = 1 << 10
 )
 
-// itemCache serves reads that allow staleness. It has at most one read of an item in
+// itemCache serves reads that allow staleness. It has at most one read and one refresh of an item in
 // progress, so the servers' load does not grow with the number of callers.
 type itemCache struct {
 	partitions [itemCachePartitionCount]itemCachePartition
@@ -40,26 +38,28 @@ type itemResult struct {
 	requestedAt loop.Instant
 }
 
+func (r *itemResult) isSet() bool { return r.item != nil || r.err != nil }
+
 func (r *itemResult) hasFailed() bool { return r.err != nil && status.Code(r.err) != codes.NotFound }
 
 // cachedItem is guarded by the mutex of its partition.
 type cachedItem struct {
+	// latest is not set until a read has succeeded.
+	latest itemResult
+	demand itemDemand
+	// A read waits for the item's locks, and a refresh does not. isScheduled is set while refreshes follow each other.
+	isReading, isRefreshing, isScheduled bool
+
+	waiters   []itemWaiter
 	partition *itemCachePartition
 	itemID    string
-	position  keyspace.Position
-	// latest is nil until a read has succeeded.
-	latest    *itemResult
-	isReading bool
-	waiters   []itemWaiter
-	demand    itemDemand
-	// refreshAt is the tick of the next refresh, or zero. The mutex of refreshSchedule guards it instead.
-	refreshAt time.Duration
+	refreshState
 }
 
 type itemWaiter struct {
 	calledAt  loop.Instant
 	staleness time.Duration
-	done      func(*itemResult)
+	done      func(itemResult)
 }
 
 // GetRecentItem implements CatalogService.GetItem for a request with max_staleness_ms. It also returns
@@ -70,37 +70,42 @@ func (r *Reader) GetRecentItem(request *jorvikv1.GetItemRequest, done func(item 
 		return
 	}
 	staleness := time.Duration(request.MaxStalenessMs) * time.Millisecond
-	respond := func(result *itemResult) {
+	respond := func(result itemResult) {
 		done(result.item, max(staleness-loop.GetInstant(r.Runtime).Since(result.requestedAt), 0), result.err)
 	}
-	getWaiter := func() func(*itemResult) { return respond }
-	if result := r.lookUpItem(request.ItemId, loop.GetInstant(r.Runtime), staleness, getWaiter); result != nil {
+	getWaiter := func() func(itemResult) { return respond }
+	if result := r.lookUpItem(request.ItemId, loop.GetInstant(r.Runtime), staleness, getWaiter); result.isSet() {
 		respond(result)
 	}
 }
 
 // lookUpItem returns a result that is at most staleness older than now. If there is none, it starts a read and
-// returns nil. The function that getWaiter returns, unless it is nil, then gets the result.
-func (r *Reader) lookUpItem(itemID string, now loop.Instant, staleness time.Duration, getWaiter func() func(*itemResult)) *itemResult {
+// returns one that is not set. The function that getWaiter returns, unless it is nil, then gets the result.
+func (r *Reader) lookUpItem(itemID string, now loop.Instant, staleness time.Duration, getWaiter func() func(itemResult)) itemResult {
 	partition := &r.items.partitions[xxhash.Sum64String(itemID)%itemCachePartitionCount]
 	partition.mutex.Lock()
 	entry := partition.getEntry(itemID)
 	entry.demand.recordCall(now.Monotonic(), staleness)
 	latest := entry.latest
-	if latest == nil || now.Since(latest.requestedAt) > staleness {
-		latest = nil
+	age := now.Since(latest.requestedAt)
+	if !latest.isSet() || age > staleness {
+		latest = itemResult{}
 		if done := getWaiter(); done != nil {
 			entry.waiters = append(entry.waiters, itemWaiter{now, staleness, done})
 		}
 	}
 	// A read from half of the limit on keeps later callers from waiting.
-	startsRead := !entry.isReading && (latest == nil || now.Since(latest.requestedAt) > staleness/2)
+	startsRead := !entry.isReading && (!latest.isSet() || age > staleness/2 && !entry.isRefreshedWithin(staleness))
 	entry.isReading = entry.isReading || startsRead
 	partition.mutex.Unlock()
 	if startsRead {
-		r.refreshItems(entry)
+		r.readItem(entry)
 	}
 	return latest
+}
+
+func (c *cachedItem) isRefreshedWithin(staleness time.Duration) bool {
+	return c.isScheduled && c.demand.lastStaleness <= staleness
 }
 
 func (p *itemCachePartition) getEntry(itemID string) *cachedItem {
@@ -113,7 +118,7 @@ func (p *itemCachePartition) getEntry(itemID string) *cachedItem {
 	} else if len(p.entries) >= maxItemsPerPartition {
 		p.evictEntries()
 	}
-	entry = &cachedItem{partition: p, itemID: strings.Clone(itemID), position: schema.GetStockPosition(itemID)}
+	entry = &cachedItem{partition: p, itemID: strings.Clone(itemID)}
 	p.entries[entry.itemID] = entry
 	return entry
 }
@@ -129,49 +134,74 @@ func (p *itemCachePartition) evictEntries() {
 	}
 }
 
-// refreshItems reads entries whose isReading the caller has set, at one snapshot.
-func (r *Reader) refreshItems(entries ...*cachedItem) {
-	requestedAt, request := loop.GetInstant(r.Runtime), &jorvikv1.ReadSnapshotRequest{ItemIds: make([]string, len(entries))}
-	for index, entry := range entries {
-		request.ItemIds[index] = entry.itemID
+// beginRefresh reports whether no refresh was in progress.
+func (c *cachedItem) beginRefresh() (hasBegun bool) {
+	c.partition.mutex.Lock()
+	defer c.partition.mutex.Unlock()
+	hasBegun, c.isRefreshing = !c.isRefreshing, true
+	return hasBegun
+}
+
+// stopRefreshes leaves the next read to a call.
+func (c *cachedItem) stopRefreshes() {
+	c.partition.mutex.Lock()
+	defer c.partition.mutex.Unlock()
+	c.isScheduled = false
+}
+
+// replaceRefresh ends a refresh that has no result, and reads the item in the ordinary way instead.
+func (r *Reader) replaceRefresh(entry *cachedItem) {
+	entry.partition.mutex.Lock()
+	wasReading := entry.isReading
+	entry.isReading, entry.isRefreshing = true, false
+	entry.partition.mutex.Unlock()
+	if !wasReading {
+		r.readItem(entry)
 	}
+}
+
+// readItem reads an entry whose isReading the caller has set, at a fresh snapshot.
+func (r *Reader) readItem(entry *cachedItem) {
+	result, request := itemResult{requestedAt: loop.GetInstant(r.Runtime)}, &jorvikv1.ReadSnapshotRequest{ItemIds: []string{entry.itemID}}
 	r.readValidSnapshot(request, func(snapshot *jorvikv1.ReadSnapshotResponse, err error) {
-		items := snapshot.GetItems()
-		for _, entry := range entries {
-			result := &itemResult{err: err, requestedAt: requestedAt}
-			if len(items) > 0 && items[0].ItemId == entry.itemID {
-				result.item, items = items[0], items[1:]
-			} else if err == nil {
-				result.err = newAbsenceError("item_id", entry.itemID, snapshot.SnapshotTs)
-			}
-			r.finishRefresh(entry, result)
+		if result.err = err; len(snapshot.GetItems()) > 0 {
+			result.item = snapshot.Items[0]
+		} else if err == nil {
+			result.err = newAbsenceError("item_id", entry.itemID, snapshot.SnapshotTs)
+		}
+		if dueAt, isDue := r.storeResult(entry, result, result.requestedAt, false); isDue {
+			r.Loop.Post(func() { r.scheduleRefresh(entry, dueAt, r.Runtime.Now()) })
 		}
 	})
 }
 
-// finishRefresh answers the waiters that result satisfies, and starts or schedules the next read.
-func (r *Reader) finishRefresh(entry *cachedItem, result *itemResult) {
+// storeResult ends a read or a refresh that began at startedAt. It answers the waiters that result
+// satisfies, starts a read for the others, and returns when the next refresh is due.
+func (r *Reader) storeResult(entry *cachedItem, result itemResult, startedAt loop.Instant, isRefresh bool) (dueAt time.Duration, isDue bool) {
 	hasFailed := result.hasFailed()
 	var answered, remaining []itemWaiter
 	entry.partition.mutex.Lock()
 	for _, waiter := range entry.waiters {
-		if hasFailed || waiter.calledAt.Since(result.requestedAt) <= waiter.staleness {
+		if hasFailed && !isRefresh || !hasFailed && waiter.calledAt.Since(result.requestedAt) <= waiter.staleness {
 			answered = append(answered, waiter)
 		} else {
 			remaining = append(remaining, waiter)
 		}
 	}
-	if entry.waiters, entry.isReading = remaining, len(remaining) > 0; !hasFailed {
+	if !hasFailed && (!entry.latest.isSet() || result.requestedAt.Monotonic() >= entry.latest.requestedAt.Monotonic()) {
 		entry.latest = result
 	}
-	interval := entry.demand.takeRefresh()
+	isStillReading := isRefresh && entry.isReading
+	entry.waiters, entry.isReading, entry.isRefreshing = remaining, isStillReading || len(remaining) > 0, entry.isRefreshing && !isRefresh
+	dueAt, isDue = entry.demand.takeRefresh(startedAt.Monotonic(), entry.latest.requestedAt.Monotonic())
+	entry.isScheduled = isDue && !hasFailed
+	isDue = entry.isScheduled
 	entry.partition.mutex.Unlock()
-	if len(remaining) > 0 {
-		r.refreshItems(entry)
-	} else if interval > 0 && !hasFailed {
-		r.scheduleRefresh(entry, result.requestedAt.Monotonic()+interval)
+	if len(remaining) > 0 && !isStillReading {
+		r.readItem(entry)
 	}
 	for _, waiter := range answered {
 		waiter.done(result)
 	}
+	return dueAt, isDue
 }

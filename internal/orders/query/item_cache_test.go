@@ -1,6 +1,7 @@
 package query
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/wire"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/kv/txn"
 	"github.com/jorvik-market/jorvik/internal/orders/schema"
@@ -32,10 +34,13 @@ type clockStore struct {
 	// callCount counts the calls of Read. Those with a key from unavailableFrom on get no answer, unless it is zero.
 	callCount       int
 	unavailableFrom keyspace.Position
+	// unansweredItemID has a lock for which a Read waits forever.
+	unansweredItemID string
+	lockAges         map[string]time.Duration
 }
 
 func newClockStore(drawDelay func() time.Duration) *clockStore {
-	c := &clockStore{Simulator: simenv.New(1, simenv.Config{}), drawDelay: drawDelay}
+	c := &clockStore{Simulator: simenv.New(1, simenv.Config{}), drawDelay: drawDelay, lockAges: map[string]time.Duration{}}
 	c.host = c.AddHost("gateway")
 	runtime := c.host.Start()
 	c.service = &Reader{Config: Config{Runtime: runtime, Loop: runtime.NewLoop("order"), Coordinator: c, Metadata: c}}
@@ -53,6 +58,9 @@ func (c *clockStore) GetRoutes() (routes []keyspace.Route, version uint64) {
 
 func (c *clockStore) Read(_ keyspace.Timestamp, keys [][]byte, done func(txn.ReadResult)) {
 	c.callCount++
+	if len(keys) > 0 && bytes.Equal(keys[0], schema.AppendKey(nil, schema.TableStock, c.unansweredItemID)) {
+		return
+	}
 	if c.unavailableFrom != 0 && slices.ContainsFunc(keys, func(key []byte) bool { return keyspace.GetPosition(key) >= c.unavailableFrom }) {
 		return
 	}
@@ -71,16 +79,40 @@ func (c *clockStore) Read(_ keyspace.Timestamp, keys [][]byte, done func(txn.Rea
 	c.After(c.drawDelay(), func() { done(result) })
 }
 
+// ReadSettled reads at a snapshot that is as old as the item's lock. It has no row while that age is negative.
+func (c *clockStore) ReadSettled(lists []kv.KeyList, done func(int, txn.SettledResult)) {
+	freshTS := keyspace.Timestamp(c.Now())
+	for index, list := range lists {
+		if c.callCount++; c.unavailableFrom != 0 && keyspace.GetPosition(list.GetFirstKey()) >= c.unavailableFrom {
+			continue
+		}
+		result := txn.SettledResult{FreshTS: freshTS, Err: c.failure}
+		for keys := wire.NewReader(list); keys.Len() > 0; keys.Bytes() {
+			var row kv.SettledRow
+			if identifier, _, _ := schema.SplitKey(keys.Bytes()); c.getLockAge(string(identifier)) >= 0 {
+				row.SnapshotTS = keyspace.Timestamp(max(c.Now()-c.getLockAge(string(identifier)), 0))
+				row.Kind, row.Counter = kv.RowCounter, int64(row.SnapshotTS)
+			}
+			c.readCount++
+			result.Rows = row.Append(row.Append(result.Rows))
+		}
+		c.After(c.drawDelay(), func() { done(index, result) })
+	}
+}
+
+func (c *clockStore) getLockAge(itemID string) time.Duration { return c.lockAges[itemID] }
+
 func TestRecentItemIsNeverOlderThanItsLimit(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	c := newClockStore(func() time.Duration { return time.Duration(random.Int64N(int64(300 * time.Millisecond))) })
 	const callCount = 20_000
-	answeredCount, failedCount := 0, 0
+	answeredCount, failedCount, exactCount := 0, 0, 0
 	for range callCount {
 		if c.failure = nil; random.IntN(20) == 0 {
 			c.failure = txn.ErrUnavailable
 		}
 		request := &jorvikv1.GetItemRequest{ItemId: fmt.Sprint("item", random.IntN(3)), MaxStalenessMs: 1 + random.Uint32N(400)}
+		c.lockAges[request.ItemId] = time.Duration(random.IntN(3)*(random.IntN(300)-30)) * time.Millisecond
 		sentAt, staleness := c.Now(), time.Duration(request.MaxStalenessMs)*time.Millisecond
 		c.service.GetRecentItem(request, func(item *jorvikv1.Item, lifetime time.Duration, err error) {
 			if answeredCount++; err != nil {
@@ -90,13 +122,17 @@ func TestRecentItemIsNeverOlderThanItsLimit(t *testing.T) {
 			readAt := time.Duration(item.Stock)
 			require.Equal(t, request.ItemId, item.ItemId)
 			require.GreaterOrEqual(t, readAt, sentAt-staleness)
-			require.Equal(t, max(readAt+staleness-c.Now(), 0), lifetime)
+			require.LessOrEqual(t, lifetime, max(readAt+staleness-c.Now(), 0))
+			if lifetime > 0 && lifetime == readAt+staleness-c.Now() {
+				exactCount++
+			}
 		})
 		c.RunFor(time.Duration(random.Int64N(int64(10 * time.Millisecond))))
 	}
 	c.RunFor(time.Second)
 	require.Equal(t, callCount, answeredCount)
 	require.Positive(t, failedCount)
+	require.Greater(t, exactCount, callCount/10, "only a snapshot below a lock may have an earlier date")
 }
 
 // A suspended machine resumes with a wall clock that has advanced, and a monotonic clock that has not.

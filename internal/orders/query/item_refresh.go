@@ -2,113 +2,184 @@ package query
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
-	"sync"
+	"sort"
 	"time"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/loop"
+	"github.com/jorvik-market/jorvik/internal/base/wire"
+	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/kv/txn"
+	"github.com/jorvik-market/jorvik/internal/orders/apierror"
+	"github.com/jorvik-market/jorvik/internal/orders/schema"
 )
 
 const (
-	// The refreshes of one tick share a timestamp request, and one message to each server.
+	// The refreshes of one tick share a timestamp request, and one command to each shard.
 	refreshTick = 10 * time.Millisecond
 	// maxRefreshesPerTick bounds the servers' load. Further items are read when a call needs them.
-	maxRefreshesPerTick = 1024
-	// A group is read with its slowest item, which may wait for a lock.
-	maxRefreshGroupSize = 16
-	// The least limit leaves a refresh two ticks. The greatest bounds the schedule's memory.
-	minRefreshedStaleness, maxRefreshedStaleness = 4 * refreshTick, 5 * time.Second
-	// A call that follows another within popularAgeFactor times its staleness earns refreshesPerCall.
-	popularAgeFactor = 16
-	refreshesPerCall = 16
-	maxRefreshCount  = 64
+	maxRefreshesPerTick = 2048
+	// minFreshSnapshotCount covers maxRefreshedStaleness.
+	minFreshSnapshotCount = int(maxRefreshedStaleness / refreshTick)
 )
 
-// itemDemand decides whether an item is read again before it is too stale, although no call has asked yet.
-// An item that is asked for once is never refreshed.
-type itemDemand struct {
-	hasCall    bool
-	lastCallAt time.Duration
-	// refreshCount is the number of refreshes that calls have earned.
-	refreshCount int
-	// staleness is the least limit of the calls since the last read, or zero. lastStaleness is its last other value.
-	staleness, lastStaleness time.Duration
-}
-
-func (d *itemDemand) recordCall(now, staleness time.Duration) {
-	if staleness < minRefreshedStaleness || staleness > maxRefreshedStaleness {
-		return
-	}
-	if d.hasCall && now-d.lastCallAt <= popularAgeFactor*staleness {
-		d.refreshCount = min(d.refreshCount+refreshesPerCall, maxRefreshCount)
-	}
-	d.hasCall, d.lastCallAt, d.staleness = true, now, min(cmp.Or(d.staleness, staleness), staleness)
-}
-
-// takeRefresh follows a read, and returns the time from its start to that of the next, or zero for none.
-func (d *itemDemand) takeRefresh() time.Duration {
-	d.staleness, d.lastStaleness = 0, cmp.Or(d.staleness, d.lastStaleness)
-	if d.refreshCount == 0 {
-		return 0
-	}
-	d.refreshCount--
-	return d.lastStaleness / 2
-}
-
-// refreshSchedule has the pending refreshes by the start of their tick.
+// refreshSchedule reads popular items again before they are too stale. Those reads wait for no lock (S40), so
+// one item never delays another. The Reader's loop owns it.
 type refreshSchedule struct {
-	mutex sync.Mutex
+	// ticks has the pending refreshes by the start of their tick.
 	ticks map[time.Duration][]*cachedItem
+	// freshSnapshots date the snapshots that shards choose. They ascend.
+	freshSnapshots []freshSnapshot
+}
+
+// freshSnapshot includes every commit that was acknowledged before requestedAt, as does any higher snapshot.
+type freshSnapshot struct {
+	snapshotTS  keyspace.Timestamp
+	requestedAt loop.Instant
+}
+
+// refreshState is the part of a cachedItem that the Reader's loop owns.
+type refreshState struct {
+	position keyspace.Position
+	// keys has the item's counter and the sum of its adjustments.
+	keys kv.KeyList
+	// refreshAt is the tick of the next refresh, or zero.
+	refreshAt time.Duration
+	// ledger is the result of the last refresh.
+	ledger schema.ItemRows
+}
+
+// refreshList is the items of one command.
+type refreshList struct {
+	entries []*cachedItem
+	keys    kv.KeyList
 }
 
 // scheduleRefresh reads entry again in the tick of dueAt, unless that tick is full or entry already has an earlier one.
-func (r *Reader) scheduleRefresh(entry *cachedItem, dueAt time.Duration) {
-	now, schedule := r.Runtime.Now(), &r.items.refreshes
-	tick := max(dueAt, now).Truncate(refreshTick)
-	schedule.mutex.Lock()
-	defer schedule.mutex.Unlock()
+func (r *Reader) scheduleRefresh(entry *cachedItem, dueAt, now time.Duration) {
+	schedule, tick := &r.items.refreshes, max(dueAt, now+refreshTick).Truncate(refreshTick)
 	entries := schedule.ticks[tick]
-	if len(entries) == maxRefreshesPerTick || entry.refreshAt != 0 && entry.refreshAt <= tick {
+	if entry.refreshAt != 0 && entry.refreshAt <= tick {
+		return
+	}
+	if len(entries) == maxRefreshesPerTick {
+		entry.stopRefreshes()
 		return
 	}
 	if schedule.ticks == nil {
 		schedule.ticks = map[time.Duration][]*cachedItem{}
 	}
 	if entry.refreshAt, schedule.ticks[tick] = tick, append(entries, entry); len(entries) == 0 {
-		r.Loop.After(max(tick-now, 0), func() { r.startRefreshes(tick) })
+		r.Loop.After(tick-now, func() { r.startRefreshes(tick) })
 	}
 }
 
-// startRefreshes reads the items of tick in groups. A group has one shard, so that an unavailable one delays no other.
+// startRefreshes reads the items of tick, in lists of one shard.
 func (r *Reader) startRefreshes(tick time.Duration) {
-	entries := slices.DeleteFunc(r.items.refreshes.takeEntries(tick), func(entry *cachedItem) (wasReading bool) {
-		entry.partition.mutex.Lock()
-		defer entry.partition.mutex.Unlock()
-		wasReading, entry.isReading = entry.isReading, true
-		return wasReading
-	})
-	slices.SortStableFunc(entries, func(a, b *cachedItem) int { return cmp.Compare(a.position, b.position) })
 	routes, _ := r.Metadata.GetRoutes()
-	for len(entries) > 0 {
-		for len(routes) > 0 && routes[0].Range.End <= entries[0].position {
-			routes = routes[1:]
+	var lists []*refreshList
+	openLists := make([]*refreshList, len(routes)+1)
+	for _, entry := range r.items.refreshes.ticks[tick] {
+		if entry.refreshAt != tick { // It has moved to an earlier tick.
+			continue
 		}
-		count := 1
-		for len(routes) > 0 && count < min(len(entries), maxRefreshGroupSize) && entries[count].position < routes[0].Range.End {
-			count++
+		if entry.refreshAt = 0; !entry.beginRefresh() {
+			continue
 		}
-		r.refreshItems(entries[:count]...)
-		entries = entries[count:]
+		if entry.keys == nil {
+			entry.position, entry.keys = schema.GetStockPosition(entry.itemID), schema.ListChangingItemKeys(entry.itemID)
+		}
+		list := &openLists[sort.Search(len(routes), func(i int) bool { return routes[i].Range.End > entry.position })]
+		if *list == nil || len((*list).keys)+len(entry.keys) > kv.MaxKeyListSize {
+			*list = &refreshList{}
+			lists = append(lists, *list)
+		}
+		(*list).entries, (*list).keys = append((*list).entries, entry), append((*list).keys, entry.keys...)
+	}
+	if delete(r.items.refreshes.ticks, tick); len(lists) == 0 {
+		return
+	}
+	requestedAt, keyLists := loop.GetInstant(r.Runtime), make([]kv.KeyList, len(lists))
+	for index, list := range lists {
+		keyLists[index] = list.keys
+	}
+	r.Coordinator.ReadSettled(keyLists, func(index int, result txn.SettledResult) {
+		r.Loop.Post(func() { r.finishRefreshes(lists[index].entries, requestedAt, result) })
+	})
+}
+
+func (r *Reader) finishRefreshes(entries []*cachedItem, requestedAt loop.Instant, result txn.SettledResult) {
+	schedule, now, rows := &r.items.refreshes, r.Runtime.Now(), wire.NewReader(result.Rows)
+	if result.Err == nil {
+		schedule.addFreshSnapshot(freshSnapshot{result.FreshTS, requestedAt})
+	}
+	var counter, adjusted kv.SettledRow
+	for _, entry := range entries {
+		counter.Decode(&rows)
+		adjusted.Decode(&rows)
+		refreshed, isKnown := itemResult{}, counter.SnapshotTS != 0 && adjusted.SnapshotTS == counter.SnapshotTS
+		switch {
+		case result.Err != nil:
+			refreshed.err = apierror.ConvertError(result.Err)
+		case rows.Err() != nil:
+			refreshed.err = apierror.ConvertError(fmt.Errorf("settled rows of item_id %q: %w", entry.itemID, rows.Err()))
+		case isKnown:
+			refreshed, isKnown = r.decodeRefresh(entry, &counter, &adjusted)
+		}
+		if !isKnown && refreshed.err == nil {
+			r.replaceRefresh(entry)
+		} else if dueAt, isDue := r.storeResult(entry, refreshed, requestedAt, true); isDue {
+			r.scheduleRefresh(entry, dueAt, now)
+		}
 	}
 }
 
-// takeEntries removes tick, and returns its entries that have not moved to an earlier one.
-func (s *refreshSchedule) takeEntries(tick time.Duration) (due []*cachedItem) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, entry := range s.ticks[tick] {
-		if entry.refreshAt == tick {
-			entry.refreshAt, due = 0, append(due, entry)
+// decodeRefresh returns false if the rows' snapshot has no date, or the item's initial row is not cached.
+func (r *Reader) decodeRefresh(entry *cachedItem, counter, adjusted *kv.SettledRow) (result itemResult, isKnown bool) {
+	if result.requestedAt, isKnown = r.items.refreshes.findDate(counter.SnapshotTS); !isKnown {
+		return result, false
+	}
+	if counter.Kind == kv.RowAbsent {
+		result.err = newAbsenceError("item_id", entry.itemID, uint64(counter.SnapshotTS))
+		return result, true
+	}
+	if entry.ledger.Initial == nil {
+		if entry.ledger.Initial = r.initialRows.findRows([]string{entry.itemID})[0]; entry.ledger.Initial == nil {
+			return result, false
 		}
 	}
-	delete(s.ticks, tick)
-	return due
+	result.item, result.err = entry.ledger.UpdateItem(entry.itemID, &counter.Row, &adjusted.Row)
+	return result, true
+}
+
+func (s *refreshSchedule) addFreshSnapshot(added freshSnapshot) {
+	if len(s.freshSnapshots) == 2*minFreshSnapshotCount {
+		s.freshSnapshots = slices.Delete(s.freshSnapshots, 0, minFreshSnapshotCount)
+	}
+	if index, isFound := s.searchSnapshot(added.snapshotTS); !isFound {
+		s.freshSnapshots = slices.Insert(s.freshSnapshots, index, added)
+	}
+}
+
+func (s *refreshSchedule) searchSnapshot(snapshotTS keyspace.Timestamp) (index int, isFound bool) {
+	if last := len(s.freshSnapshots) - 1; last >= 0 && s.freshSnapshots[last].snapshotTS == snapshotTS {
+		return last, true
+	}
+	return slices.BinarySearchFunc(s.freshSnapshots, snapshotTS, func(each freshSnapshot, snapshotTS keyspace.Timestamp) int {
+		return cmp.Compare(each.snapshotTS, snapshotTS)
+	})
+}
+
+// findDate returns a time before which snapshotTS includes every acknowledged commit.
+func (s *refreshSchedule) findDate(snapshotTS keyspace.Timestamp) (requestedAt loop.Instant, isKnown bool) {
+	index, isFound := s.searchSnapshot(snapshotTS)
+	if !isFound {
+		index--
+	}
+	if index < 0 {
+		return requestedAt, false
+	}
+	return s.freshSnapshots[index].requestedAt, true
 }

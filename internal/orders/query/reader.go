@@ -7,12 +7,14 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/loop"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
+	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/kv/txn"
 )
 
 // Coordinator is the part of *txn.Coordinator that a Reader uses.
 type Coordinator interface {
 	Read(snapshotTS keyspace.Timestamp, keys [][]byte, done func(txn.ReadResult))
+	ReadSettled(lists []kv.KeyList, done func(listIndex int, result txn.SettledResult))
 	Scan(request txn.ScanRequest, done func(txn.ReadResult))
 }
 

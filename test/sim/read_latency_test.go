@@ -1,0 +1,139 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/base/coverage"
+	"github.com/jorvik-market/jorvik/internal/network/transport"
+	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
+)
+
+// readTrace is a sale with reads beside it, in which 1% of the attempts are abandoned and half of the orders want one item.
+type readTrace struct {
+	*overload
+	latencies map[string][]time.Duration
+}
+
+func startReadTrace(t *testing.T) *readTrace {
+	s := &simulation{Simulator: simenv.New(max(*firstSeedFlag, 1), simenv.Config{}), scenario: scenario{
+		serverCount: 6, gatewayCount: 3, shardsPerNode: 2, abandonRate: 0.01, usesMemoryEngine: true,
+		memoryBudget: 256 << 20, segmentSize: 256 << 10, logSizeBudget: 64 << 20,
+	}}
+	s.logger = s.NewLogger("test")
+	t.Cleanup(s.closeExports)
+	r := &readTrace{&overload{cluster: startCluster(s), t: t}, map[string][]time.Duration{}}
+	r.loadCatalog()
+	accounts := make([]*jorvikv1.Account, 0, jorvikv1.MaxBatchSize)
+	for index := range cap(accounts) {
+		accounts = append(accounts, &jorvikv1.Account{ShopperId: formatID("shopper", catalogSize+index), Balance: 1 << 40})
+	}
+	callService(r.overload, (*order.Service).CreateAccounts, &jorvikv1.CreateAccountsRequest{Accounts: accounts})
+	r.shopperCount = len(accounts)
+	r.SetNetworkConditions(simenv.NetworkConditions{MaxDelay: 4 * time.Millisecond})
+	return r
+}
+
+// pauseHosts stops each process for up to 30 ms about once a second, as a busy hypervisor does.
+func (r *readTrace) pauseHosts() {
+	var hosts []*simenv.Host
+	for _, each := range r.servers {
+		hosts = append(hosts, each.Host)
+	}
+	for _, each := range r.gateways {
+		hosts = append(hosts, each.Host)
+	}
+	for _, host := range hosts {
+		r.repeatWhile(func() bool { return true }, time.Second, func() {
+			if !host.Process().IsPaused() {
+				host.Pause()
+				r.After(r.DrawDuration(0, 30*time.Millisecond), host.Resume)
+			}
+		})
+	}
+}
+
+func (r *readTrace) drawItemID() string {
+	return formatID("item", r.Random().IntN(2)*r.Random().IntN(catalogSize))
+}
+
+// repeatCall records the latencies of a call from warmUpEnd on.
+func (r *readTrace) repeatCall(name string, interval, warmUpEnd, end time.Duration, call func(*order.Service, func(error))) {
+	r.repeatWhile(func() bool { return r.Now() < end }, interval, func() {
+		g, sentAt := drawElement(r.Random(), r.gateways...), r.Now()
+		g.requestLoop.Post(func() {
+			call(g.service, func(err error) {
+				if require.NoError(r.t, err); sentAt >= warmUpEnd {
+					r.latencies[name] = append(r.latencies[name], r.Now()-sentAt)
+				}
+			})
+		})
+	})
+}
+
+// run returns the number of recoveries and of the servers' requests to the oracle, for each abandoned attempt.
+func (r *readTrace) run() (recoveryRatio, oracleRatio float64) {
+	const orderRate, duration = 8000, 4 * time.Second
+	warmUpEnd, end := r.Now()+time.Second, r.Now()+duration
+	r.repeatCall("fresh read", 2*time.Millisecond, warmUpEnd, end, func(service *order.Service, done func(error)) {
+		service.GetItem(&jorvikv1.GetItemRequest{ItemId: r.drawItemID()}, func(_ *jorvikv1.Item, err error) { done(err) })
+	})
+	r.repeatCall("stale read", 200*time.Microsecond, warmUpEnd+time.Second, end, func(service *order.Service, done func(error)) {
+		request := &jorvikv1.GetItemRequest{ItemId: r.drawItemID(), MaxStalenessMs: 200}
+		service.GetRecentItem(request, func(_ *jorvikv1.Item, _ time.Duration, err error) { done(err) })
+	})
+	r.repeatCall("list", 4*time.Millisecond, warmUpEnd, end, func(service *order.Service, done func(error)) {
+		request := &jorvikv1.ListOrdersRequest{ShopperId: formatID("shopper", r.Random().IntN(r.shopperCount))}
+		service.ListOrders(request, func(_ *jorvikv1.ListOrdersResponse, err error) { done(err) })
+	})
+	r.followFeed(func(latency time.Duration) { r.latencies["feed"] = append(r.latencies["feed"], latency) })
+	oracleRequestCount, earlierCounts := 0, coverage.GetCounts()
+	r.Intercept(func(message simenv.Message) bool {
+		if message.Channel == transport.ChannelOracleRequest && strings.HasPrefix(string(message.From), "server") {
+			oracleRequestCount++
+		}
+		return true
+	})
+	shape := func(*overload) []*jorvikv1.OrderLine {
+		return []*jorvikv1.OrderLine{{ItemId: r.drawItemID(), Quantity: 1}}
+	}
+	r.latencies["order"] = r.startStream(shape, orderRate*int(duration/time.Second), duration).getLatencies(time.Second, 0)
+	r.RunFor(4 * time.Second)
+	recoveryCount, counts := 0.0, coverage.GetCounts()
+	for name, count := range counts {
+		if strings.HasPrefix(name, "fast_attempt_recovered_") {
+			recoveryCount += float64(count - earlierCounts[name])
+		}
+	}
+	abandonedCount := float64(counts["attempt_abandoned"] - earlierCounts["attempt_abandoned"])
+	for _, name := range slices.Sorted(maps.Keys(r.latencies)) {
+		slices.Sort(r.latencies[name])
+		r.t.Logf("%s: p50 %v, p99 %v", name, r.getLatency(name, 50), r.getLatency(name, 99))
+	}
+	r.t.Logf("for each of %v abandoned attempts: %.2f recoveries, %.2f requests to the oracle, %.2f sweeps", abandonedCount,
+		recoveryCount/abandonedCount, float64(oracleRequestCount)/abandonedCount, float64(counts["lock_swept"]-earlierCounts["lock_swept"])/abandonedCount)
+	return recoveryCount / abandonedCount, float64(oracleRequestCount) / abandonedCount
+}
+
+func (r *readTrace) getLatency(name string, percent int) time.Duration {
+	return getPercentile(r.latencies[name], percent).Round(time.Millisecond)
+}
+
+// The path counts are process-wide, so this test is not parallel.
+func TestReadsBesideAbandonedOrders(t *testing.T) {
+	if quickSeedCount < coverageSeedCount {
+		t.Skip("the trace has one thread, so the race detector would only slow it")
+	}
+	r := startReadTrace(t)
+	r.pauseHosts()
+	r.run()
+	require.Less(t, r.getLatency("stale read", 98), time.Millisecond)
+	require.Less(t, r.getLatency("list", 50), 55*time.Millisecond)
+}
