@@ -100,9 +100,18 @@ func FuzzRequest(f *testing.F) {
 	})
 }
 
+func encodePage(page Page) []byte {
+	var encoder PageEncoder
+	encoder.Begin(0)
+	for i := range page.Rows {
+		encoder.Add(&page.Rows[i])
+	}
+	return encoder.Finish(page.Resume)
+}
+
 func FuzzReply(f *testing.F) {
 	page := Page{Resume: testKey, Rows: []Row{{Key: testKey, Kind: RowCounter, Counter: -5}}}
-	for _, value := range [][]byte{page.Encode(), ScanBounds{End: testKey}.Encode(), ShardStatistics{LockCount: 3}.Encode()} {
+	for _, value := range [][]byte{encodePage(page), ScanBounds{End: testKey}.Encode(), ShardStatistics{LockCount: 3}.Encode()} {
 		reply := Reply{Status: StatusOK, Value: value}
 		f.Add(reply.Append(ReplyHeader{Session: 1, Shard: 2, Term: 3}.Append(nil), 4))
 	}
@@ -114,7 +123,7 @@ func FuzzReply(f *testing.F) {
 			return
 		}
 		if page, err := DecodePage(reply.Value); err == nil {
-			again, err := DecodePage(page.Encode())
+			again, err := DecodePage(encodePage(page))
 			require.NoError(t, err)
 			require.Equal(t, page, again)
 		}

@@ -3,6 +3,7 @@ package kv
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
@@ -105,22 +106,44 @@ type Page struct {
 	NextExpiry keyspace.Timestamp
 }
 
-// Encode returns the page's encoding.
-func (p Page) Encode() []byte {
-	buffer := wire.AppendBytes(nil, p.Resume)
-	for i := range p.Rows {
-		buffer = p.Rows[i].Append(wire.AppendBytes(buffer, p.Rows[i].Key))
-	}
-	return buffer
+// PageEncoder encodes a Page one row at a time, as row_count:u32 (key:bytes row)* resume:bytes.
+type PageEncoder struct {
+	RowCount int
+	encoded  []byte
 }
 
-// DecodePage decodes the result of Page.Encode, which the page then aliases.
-func DecodePage(encoded []byte) (Page, error) {
+// Begin must be the first call. It reserves memory for rows of a typical size.
+func (e *PageEncoder) Begin(expectedRowCount int) {
+	const typicalRowSize = 112
+	e.encoded = make([]byte, 4, (expectedRowCount+2)*typicalRowSize)
+}
+
+// Add copies row.
+func (e *PageEncoder) Add(row *Row) {
+	e.encoded = row.Append(wire.AppendBytes(e.encoded, row.Key))
+	e.RowCount++
+}
+
+// Finish returns the page's encoding.
+func (e *PageEncoder) Finish(resume []byte) []byte {
+	binary.LittleEndian.PutUint32(e.encoded, uint32(e.RowCount))
+	return wire.AppendBytes(e.encoded, resume)
+}
+
+// DecodePage decodes the result of PageEncoder.Finish, which the page then aliases.
+func DecodePage(encoded []byte) (page Page, err error) {
 	reader := wire.NewReader(encoded)
-	page := Page{Resume: readKey(&reader)}
-	for reader.Len() > 0 {
-		page.Rows = append(page.Rows, readRow(readKey(&reader), &reader))
+	if header := reader.Take(4); header != nil {
+		rowCount := int(binary.LittleEndian.Uint32(header))
+		if rowCount > reader.Len()/keyspace.PrefixSize {
+			return page, wire.ErrMalformed
+		}
+		page.Rows = slices.Grow(page.Rows, rowCount)[:rowCount]
 	}
+	for i := range page.Rows {
+		page.Rows[i] = readRow(readKey(&reader), &reader)
+	}
+	page.Resume = readKey(&reader)
 	return page, reader.Err()
 }
 

@@ -16,6 +16,8 @@ type ScanFilter struct {
 	// ExpiresBy, if set, selects the pending rows whose expiry is at most that, and above both
 	// ExpiresAfter and the shard's expiry cursor. The page then has a NextExpiry.
 	ExpiresAfter, ExpiresBy keyspace.Timestamp
+	// IncludesFinished adds the rows with such an expiry that are no longer pending.
+	IncludesFinished bool
 	// MaxBytes, if positive, ends a page once its keys and values have that size.
 	MaxBytes int
 }
@@ -24,7 +26,7 @@ func (f ScanFilter) append(buffer []byte) []byte {
 	for _, timestamp := range [...]keyspace.Timestamp{f.ChangedAfter, f.ExpiresAfter, f.ExpiresBy} {
 		buffer = wire.AppendUvarint(buffer, timestamp)
 	}
-	return wire.AppendUvarint(buffer, f.MaxBytes)
+	return append(wire.AppendUvarint(buffer, f.MaxBytes), encodeFlag(1, f.IncludesFinished))
 }
 
 func readScanFilter(reader *wire.Reader) (f ScanFilter) {
@@ -32,5 +34,6 @@ func readScanFilter(reader *wire.Reader) (f ScanFilter) {
 		*timestamp = keyspace.Timestamp(reader.Uvarint())
 	}
 	f.MaxBytes = int(min(reader.Uvarint(), MaxPageBytes))
+	f.IncludesFinished = reader.Byte() != 0
 	return f
 }

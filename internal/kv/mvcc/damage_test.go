@@ -33,7 +33,7 @@ var cellReads = map[string]func(*State, keyspace.Timestamp) error{
 		return err
 	},
 	"scan": func(state *State, snapshotTS keyspace.Timestamp) error {
-		_, err := state.NewScanner(state.keys.Start.Key(), kv.ScanBounds{End: state.keys.End.Key(), Limit: 10}).Scan(snapshotTS)
+		_, err := decodePage(state.NewScanner(state.keys.Start.Key(), kv.ScanBounds{End: state.keys.End.Key(), Limit: 10}).Scan(snapshotTS))
 		return err
 	},
 }

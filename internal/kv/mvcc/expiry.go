@@ -77,15 +77,15 @@ func getCellExpiry(getExpiry kv.ExpiryFunc, cell storage.Cell) (expiry keyspace.
 func (b *pageBuilder) isOutsideWindow(cell storage.Cell) bool {
 	filter := &b.bounds.Filter
 	expiry, _ := getCellExpiry(b.getExpiry, cell)
-	if expiry > filter.ExpiresBy && (b.page.NextExpiry == 0 || expiry < b.page.NextExpiry) {
-		b.page.NextExpiry = expiry
+	if expiry > filter.ExpiresBy && (b.nextExpiry == 0 || expiry < b.nextExpiry) {
+		b.nextExpiry = expiry
 	}
 	return expiry <= filter.ExpiresAfter || expiry > filter.ExpiresBy
 }
 
 // isSelected reports whether a finished row belongs to the page.
 func (b *pageBuilder) isSelected() bool {
-	if b.row.Kind == kv.RowValue && b.bounds.Filter.ExpiresBy != 0 {
+	if b.row.Kind == kv.RowValue && b.bounds.Filter.ExpiresBy != 0 && !b.bounds.Filter.IncludesFinished {
 		_, isPending := b.getExpiry(b.row.Key, b.row.Value, b.row.CommitTS)
 		return isPending
 	}

@@ -141,7 +141,7 @@ func (h *harness) scan(snapshotTS keyspace.Timestamp, limit int) []kv.Row {
 	var rows []kv.Row
 	end := testTable.Range().End.Key()
 	for start := testTable.Range().Start.Key(); string(start) < string(end); {
-		page, err := h.state.NewScanner(start, kv.ScanBounds{End: end, Limit: limit}).Scan(snapshotTS)
+		page, err := decodePage(h.state.NewScanner(start, kv.ScanBounds{End: end, Limit: limit}).Scan(snapshotTS))
 		require.NoError(h.t, err)
 		require.LessOrEqual(h.t, len(page.Rows), limit)
 		rows, start = append(rows, page.Rows...), page.Resume
@@ -176,4 +176,18 @@ func newCommit(op kv.Op, key []byte, startTS, commitTS keyspace.Timestamp) kv.Co
 	command := newCommand(op, key, startTS)
 	command.CommitTS = commitTS
 	return command
+}
+
+// decodePage takes the results of Scanner.Scan.
+func decodePage(encoded []byte, nextExpiry keyspace.Timestamp, err error) (page kv.Page, _ error) {
+	if err == nil {
+		page, err = kv.DecodePage(encoded)
+	}
+	for i := range page.Rows {
+		if row := &page.Rows[i]; row.Kind == kv.RowCounter && len(row.Value) == 0 {
+			row.Value = nil // As a Reader returns it.
+		}
+	}
+	page.NextExpiry = nextExpiry
+	return page, err
 }

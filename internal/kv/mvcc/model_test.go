@@ -170,7 +170,7 @@ func (r *modelRun) compareSnapshot() {
 // comparePosition scans the keys of one identifier, which takes the index of positions.
 func (r *modelRun) comparePosition(allRows []kv.Row, snapshotTS ts) {
 	start := r.keys[r.random.IntN(len(r.keys))][:keyspace.PrefixSize]
-	page, err := r.state.NewScanner(start, kv.ScanBounds{End: append(bytes.Clone(start), 0xff), Limit: len(r.keys)}).Scan(snapshotTS)
+	page, err := decodePage(r.state.NewScanner(start, kv.ScanBounds{End: append(bytes.Clone(start), 0xff), Limit: len(r.keys)}).Scan(snapshotTS))
 	require.NoError(r.t, err)
 	expected := slices.DeleteFunc(allRows, func(row kv.Row) bool { return !bytes.HasPrefix(row.Key, start) })
 	require.ElementsMatch(r.t, expected, page.Rows)

@@ -83,11 +83,11 @@ func addVisibleCell(row *kv.Row, cell storage.Cell, snapshotTS keyspace.Timestam
 }
 
 // addCellAt folds a key's next cell into its row at snapshotTS, and reports
-// whether further cells can matter.
+// whether further cells can matter. It copies the value into the memory of row.Value.
 func addCellAt(row *kv.Row, cell storage.Cell, snapshotTS keyspace.Timestamp) (needsMore bool, err error) {
 	switch getCellKind(cell) {
 	case cellFence:
-		row.Kind, row.Value = kv.RowFence, bytes.Clone(cell.Value[1:])
+		row.Kind, row.Value = kv.RowFence, cloneInto(row.Value, cell.Value[1:])
 		return false, nil
 	case cellVersion:
 		if commitTS := keyspace.Timestamp(cell.Version); commitTS <= snapshotTS && commitTS > row.CommitTS {
@@ -95,7 +95,7 @@ func addCellAt(row *kv.Row, cell storage.Cell, snapshotTS keyspace.Timestamp) (n
 			if err != nil {
 				return false, err
 			}
-			row.Kind, row.CommitTS, row.Value = kv.RowValue, commitTS, bytes.Clone(value)
+			row.Kind, row.CommitTS, row.Value = kv.RowValue, commitTS, cloneInto(row.Value, value)
 		}
 		return true, nil
 	case cellCounter:
@@ -111,7 +111,7 @@ func addCellAt(row *kv.Row, cell storage.Cell, snapshotTS keyspace.Timestamp) (n
 func undoDeltas(row *kv.Row, cell storage.Cell, snapshotTS keyspace.Timestamp) (needsMore bool, err error) {
 	state, deltas := decodeCounter(cell.Value)
 	if row.Kind == kv.RowAbsent {
-		row.Kind, row.Counter, row.Value = kv.RowCounter, state.value, bytes.Clone(state.gate)
+		row.Kind, row.Counter, row.Value = kv.RowCounter, state.value, cloneInto(row.Value, state.gate)
 	}
 	needsMore = state.maxCommitTS > snapshotTS
 	for needsMore && deltas.Len() > 0 {
@@ -120,7 +120,7 @@ func undoDeltas(row *kv.Row, cell storage.Cell, snapshotTS keyspace.Timestamp) (
 		case change.creates:
 			row.Kind, row.Counter, row.Value, needsMore = kv.RowAbsent, 0, nil, false
 		case change.formerGate != nil: // Changes of the gate are exclusive, so they come newest first.
-			row.Value = bytes.Clone(change.formerGate)
+			row.Value = cloneInto(row.Value, change.formerGate)
 		default:
 			row.Counter -= change.amount
 		}
@@ -129,4 +129,12 @@ func undoDeltas(row *kv.Row, cell storage.Cell, snapshotTS keyspace.Timestamp) (
 		return false, newMalformedCellError(cell)
 	}
 	return needsMore, nil
+}
+
+// cloneInto is bytes.Clone in the memory of buffer, if that has any.
+func cloneInto(buffer, value []byte) []byte {
+	if cap(buffer) == 0 {
+		return bytes.Clone(value)
+	}
+	return append(buffer[:0], value...)
 }

@@ -25,7 +25,7 @@ func (h *harness) scanFiltered(snapshotTS keyspace.Timestamp, filter kv.ScanFilt
 	h.apply()
 	end := testTable.Range().End.Key()
 	for start := testTable.Range().Start.Key(); string(start) < string(end); start = pages[len(pages)-1].Resume {
-		page, err := h.state.NewScanner(start, kv.ScanBounds{End: end, Limit: 50, Filter: filter}).Scan(snapshotTS)
+		page, err := decodePage(h.state.NewScanner(start, kv.ScanBounds{End: end, Limit: 50, Filter: filter}).Scan(snapshotTS))
 		require.NoError(h.t, err)
 		pages = append(pages, page)
 	}
@@ -146,5 +146,5 @@ func TestScanByExpiryPassesAKeyWithManyVersions(t *testing.T) {
 		}
 		return true
 	}))
-	require.EqualValues(t, 9, builder.page.NextExpiry)
+	require.EqualValues(t, 9, builder.nextExpiry)
 }

@@ -3,19 +3,14 @@ package mvcc
 import (
 	"bytes"
 	"cmp"
-	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
 
-const (
-	// maxSkippedKeys bounds the work of a page whose keys are mostly invisible.
-	maxSkippedKeys = 50_000
-	// minWindowRecords is the least number of buffered records that a page covers.
-	minWindowRecords = 1024
-)
+// maxSkippedKeys bounds the work of a page whose keys are mostly invisible.
+const maxSkippedKeys = 50_000
 
 // Scanner reads one page from State as it was when the Scanner was made. It may
 // block on the disk, runs on any goroutine, and is used once.
@@ -43,8 +38,8 @@ func (s *State) NewScanner(start []byte, bounds kv.ScanBounds) *Scanner {
 	return scanner
 }
 
-// Scan returns the rows that exist at snapshotTS.
-func (s *Scanner) Scan(snapshotTS keyspace.Timestamp) (kv.Page, error) {
+// Scan returns the rows that exist at snapshotTS, as an encoded kv.Page, and that page's NextExpiry.
+func (s *Scanner) Scan(snapshotTS keyspace.Timestamp) (page []byte, nextExpiry keyspace.Timestamp, err error) {
 	defer s.view.Release()
 	start, bounds := s.start, s.bounds
 	bounds.Filter.ExpiresAfter = max(bounds.Filter.ExpiresAfter, s.getSettledExpiry())
@@ -55,26 +50,34 @@ func (s *Scanner) Scan(snapshotTS keyspace.Timestamp) (kv.Page, error) {
 			buffer.dropUnchanged(bounds.Filter.ChangedAfter)
 		}
 	}
-	end := s.chooseEnd(start, bounds)
 	builder := pageBuilder{bounds: bounds, snapshotTS: snapshotTS, getExpiry: s.GetExpiry}
-	buffered := s.sortBuffered(start, end, builder.needsBuffered)
-	err := s.scanStored(start, end, bounds.Filter, func(cell storage.Cell) bool {
-		for len(buffered) > 0 && bytes.Compare(buffered[0].Key, cell.Key) <= 0 && builder.add(buffered[0]) {
-			buffered = buffered[1:]
+	buffered := bufferedCells{
+		buffers: &s.buffers, snapshotTS: snapshotTS, isNeeded: builder.needsBuffered, start: start, maxCount: 2*bounds.Limit + minWindowRecords,
+	}
+	buffered.selectWindow(s.keys, bounds.End)
+	builder.page.Begin(min(len(buffered.ranks), bounds.Limit))
+	nextIndex := 0
+	// addBuffered adds the cells up to lastKey, or all if that is nil.
+	addBuffered := func(lastKey []byte) {
+		for ; nextIndex < len(buffered.ranks); nextIndex++ {
+			if cell := buffered.getCell(nextIndex); lastKey != nil && bytes.Compare(cell.Key, lastKey) > 0 || !builder.add(cell) {
+				return
+			}
 		}
+	}
+	err = s.scanStored(start, buffered.end, bounds.Filter, func(cell storage.Cell) bool {
+		addBuffered(cell.Key)
 		return builder.add(cell)
 	})
-	for len(buffered) > 0 && builder.add(buffered[0]) {
-		buffered = buffered[1:]
-	}
+	addBuffered(nil)
 	if err := cmp.Or(err, builder.err); err != nil {
-		return kv.Page{}, err
+		return nil, 0, err
 	}
-	if builder.page.Resume == nil {
+	if builder.resume == nil {
 		builder.finishRow()
-		builder.page.Resume = end
+		builder.resume = buffered.end
 	}
-	return builder.page, nil
+	return builder.page.Finish(builder.resume), builder.nextExpiry, nil
 }
 
 // scanStored visits the stored cells that filter needs. Leaving out a key's older versions
@@ -96,52 +99,16 @@ func (b *pageBuilder) needsBuffered(cell storage.Cell) bool {
 	return isChanged && (filter.ExpiresBy == 0 || !b.isOutsideWindow(cell))
 }
 
-// chooseEnd narrows the scan to a window that holds a few pages' worth of the
-// unsorted write buffers. Keys are hashed, so they are spread evenly.
-func (s *Scanner) chooseEnd(start []byte, bounds kv.ScanBounds) []byte {
-	recordCount := uint64(len(s.buffers[0].locators) + len(s.buffers[1].locators))
-	width := uint64(s.keys.End-s.keys.Start) * uint64(2*bounds.Limit+minWindowRecords) / (recordCount + 1)
-	end := min(keyspace.GetPosition(start)+keyspace.Position(width)+1, s.keys.End).Key()
-	if bytes.Compare(bounds.End, end) < 0 {
-		return bounds.End
-	}
-	return end
-}
-
-// sortBuffered returns the buffered cells in [start, end) by key, newest first.
-func (s *Scanner) sortBuffered(start, end []byte, isNeeded func(storage.Cell) bool) []storage.Cell {
-	first := computeSortKey(keyspace.GetPosition(start))
-	width := computeSortKey(keyspace.GetPosition(end)) - first
-	var cells []storage.Cell
-	// Each rank is a sort key and an index of cells.
-	var ranks []uint64
-	for i := range s.buffers {
-		buffer := &s.buffers[i]
-		for _, location := range slices.Backward(buffer.locators) {
-			if (location.getSortKey()-first)%(1<<sortKeyBits) > width {
-				continue
-			}
-			if cell := buffer.getCell(location); bytes.Compare(start, cell.Key) <= 0 && bytes.Compare(cell.Key, end) < 0 && isNeeded(cell) {
-				cells, ranks = append(cells, cell), append(ranks, location.getSortKey()<<addressBits|uint64(len(cells)))
-			}
-		}
-	}
-	// Sorting integers leaves the slow, stable sort only the keys that share a sort key.
-	slices.Sort(ranks)
-	sorted := make([]storage.Cell, len(cells))
-	for i, rank := range ranks {
-		sorted[i] = cells[rank%(1<<addressBits)]
-	}
-	slices.SortStableFunc(sorted, func(a, b storage.Cell) int { return bytes.Compare(a.Key, b.Key) })
-	return sorted
-}
-
 // pageBuilder folds cells, grouped by key, into rows.
 type pageBuilder struct {
 	bounds     kv.ScanBounds
 	snapshotTS keyspace.Timestamp
 	getExpiry  kv.ExpiryFunc
-	page       kv.Page
+	page       kv.PageEncoder
+	// resume is set once the page is full.
+	resume     []byte
+	nextExpiry keyspace.Timestamp
+	// row is that of the last key, and reuses its memory.
 	row        kv.Row
 	needsCells bool
 	size       int
@@ -152,7 +119,7 @@ type pageBuilder struct {
 
 // add takes the next cell, and returns false once the page is full or a cell is malformed.
 func (b *pageBuilder) add(cell storage.Cell) bool {
-	if b.page.Resume != nil || b.err != nil {
+	if b.resume != nil || b.err != nil {
 		return false
 	}
 	isNewKey := !bytes.Equal(cell.Key, b.row.Key)
@@ -161,17 +128,17 @@ func (b *pageBuilder) add(cell storage.Cell) bool {
 			return true // A page that ended within a key would begin at that key again.
 		}
 		b.skippedKey = append(b.skippedKey[:0], cell.Key...)
-		if b.keyCount++; b.keyCount-len(b.page.Rows) > maxSkippedKeys {
+		if b.keyCount++; b.keyCount-b.page.RowCount > maxSkippedKeys {
 			b.finishRow()
-			b.page.Resume = bytes.Clone(cell.Key)
+			b.resume = bytes.Clone(cell.Key)
 		}
-		return b.page.Resume == nil
+		return b.resume == nil
 	}
 	if isNewKey {
 		b.finishRow()
-		b.row, b.needsCells = kv.Row{Key: bytes.Clone(cell.Key)}, true
-		if len(b.page.Rows) >= b.bounds.Limit || b.size >= cmp.Or(b.bounds.Filter.MaxBytes, kv.MaxPageBytes) || b.keyCount-len(b.page.Rows) > maxSkippedKeys {
-			b.page.Resume = b.row.Key
+		b.row, b.needsCells = kv.Row{Key: append(b.row.Key[:0], cell.Key...), Value: b.row.Value[:0]}, true
+		if b.page.RowCount >= b.bounds.Limit || b.size >= cmp.Or(b.bounds.Filter.MaxBytes, kv.MaxPageBytes) || b.keyCount-b.page.RowCount > maxSkippedKeys {
+			b.resume = b.row.Key
 			return false
 		}
 	}
@@ -184,7 +151,7 @@ func (b *pageBuilder) add(cell storage.Cell) bool {
 func (b *pageBuilder) finishRow() {
 	b.keyCount++
 	if b.isSelected() {
-		b.page.Rows = append(b.page.Rows, b.row)
+		b.page.Add(&b.row)
 		b.size += len(b.row.Key) + len(b.row.Value)
 	}
 }

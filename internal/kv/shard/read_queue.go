@@ -148,9 +148,8 @@ func (l *leader) executeScan(r *read) {
 	scanner := l.machine.NewScanner(r.Key, r.bounds)
 	var reply kv.Reply
 	l.runningScanCount++
-	l.runRead(func() error {
-		page, err := scanner.Scan(r.StartTS)
-		reply = kv.Reply{Value: page.Encode(), CommitTS: page.NextExpiry}
+	l.runRead(func() (err error) {
+		reply.Value, reply.CommitTS, err = scanner.Scan(r.StartTS)
 		return err
 	}, func(replies *outbox) {
 		l.addReadReply(replies, r, &reply)
