@@ -166,3 +166,64 @@ func TestExpiryDoesNotCommitFast(t *testing.T) {
 	require.Len(t, recorder.transactions, 1)
 	require.False(t, recorder.transactions[0].MayCommitFast)
 }
+
+// saleStore has orders that are placed over time. Each key's versions are in the order of their commits.
+type saleStore struct {
+	heldOrderStore
+	versions    [][]kv.Row
+	loadedCount *int
+}
+
+func (s saleStore) Scan(request txn.ScanRequest, done func(txn.ReadResult)) {
+	page, filter := txn.ReadResult{NextExpiry: math.MaxUint64}, request.Filter
+	for _, versions := range s.versions {
+		count := len(versions)
+		for count > 0 && versions[count-1].CommitTS > request.SnapshotTS {
+			count--
+		}
+		if count == 0 || versions[count-1].CommitTS <= filter.ChangedAfter {
+			continue
+		}
+		row := versions[count-1]
+		if filter.ChangedAfter == 0 {
+			*s.loadedCount++
+		}
+		if expiry, isHeld := schema.GetExpiry(row.Key, row.Value, row.CommitTS); expiry > filter.ExpiresBy {
+			page.NextExpiry = min(page.NextExpiry, expiry)
+		} else if expiry > filter.ExpiresAfter && (isHeld || filter.IncludesFinished) {
+			page.Rows = append(page.Rows, row)
+		}
+	}
+	s.After(time.Millisecond, func() { done(page) })
+}
+
+func TestSaleReadsNeitherPendingHoldsAgainNorPaidOnes(t *testing.T) {
+	const orderCount, burstSize, unpaidSpacing = 4000, 20, 7
+	store := saleStore{heldOrderStore{Simulator: simenv.New(1, simenv.Config{}), delays: map[string]time.Duration{}}, nil, new(int)}
+	request, unpaidCount := ordertest.NewRequest("", 1), 0
+	request.HoldTimeoutMs = 60_000
+	for index := range orderCount {
+		placedAt := store.GetTrueTime().Add(time.Duration(index/burstSize) * time.Second)
+		key := fmt.Appendf(schema.TableOrder.Range().Start.Key(), "%08d", index)
+		held := kv.Row{Key: key, Value: schema.AppendHeldRecord(nil, request), CommitTS: keyspace.NewTimestamp(placedAt)}
+		versions := []kv.Row{held}
+		if index%unpaidSpacing == 0 {
+			unpaidCount++
+		} else {
+			paidTS := keyspace.NewTimestamp(placedAt.Add(time.Duration(5+index%53) * time.Second))
+			versions = append(versions, kv.Row{Key: key, Value: schema.AppendFinalRecord(nil, held, schema.StateCaptured), CommitTS: paidTS})
+		}
+		store.rows, store.versions = append(store.rows, held), append(store.versions, versions)
+	}
+	expirer := newOpenExpirer(store.Simulator, store)
+	expirer.SetPending(schema.TableOrder.Range(), true)
+	store.RunFor(270 * time.Second)
+	require.Len(t, store.delays, unpaidCount)
+	for _, delay := range store.delays {
+		require.True(t, 0 <= delay && delay < 2*time.Second, delay)
+	}
+	require.Less(t, *store.loadedCount, 10*burstSize, "rows that loads have visited")
+	queue := &expirer.shards[schema.TableOrder.Range()].expiryQueue
+	require.Empty(t, queue.slots)
+	require.Zero(t, queue.firstTries.queuedBytes)
+}

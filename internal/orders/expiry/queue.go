@@ -72,15 +72,18 @@ func (u *expiryUsage) hasRoom(batchSize int) bool {
 type expirySlot struct {
 	dueAt, minExpiry keyspace.Timestamp
 	usage            *expiryUsage
-	// keys have length prefixes.
-	keys           []byte
-	openBatchCount int
+	// keys have length prefixes. finishedKeys, in the same form, are still to be removed from them.
+	keys, finishedKeys []byte
+	openBatchCount     int
 }
 
-// enqueue adds an order whose expiry is at least minExpiry, to be tried at dueAt or just after.
-func (q *expiryQueue) enqueue(key []byte, minExpiry, dueAt keyspace.Timestamp, usage *expiryUsage) {
-	dueAt += expirySlotSpan - dueAt%expirySlotSpan
-	index, _ := slices.BinarySearchFunc(
+func getSlotEnd(dueAt keyspace.Timestamp) keyspace.Timestamp {
+	return dueAt + expirySlotSpan - dueAt%expirySlotSpan
+}
+
+// findSlot returns where the slot of dueAt and usage is or belongs.
+func (q *expiryQueue) findSlot(dueAt keyspace.Timestamp, usage *expiryUsage) (index int, isFound bool) {
+	index, _ = slices.BinarySearchFunc(
 		q.slots,
 		dueAt,
 		func(slot *expirySlot, dueAt keyspace.Timestamp) int { return cmp.Compare(slot.dueAt, dueAt) },
@@ -88,8 +91,14 @@ func (q *expiryQueue) enqueue(key []byte, minExpiry, dueAt keyspace.Timestamp, u
 	if index < len(q.slots) && q.slots[index].dueAt == dueAt && q.slots[index].usage != usage {
 		index++
 	}
-	if index == len(q.slots) || q.slots[index].dueAt != dueAt {
-		q.slots = slices.Insert(q.slots, index, &expirySlot{dueAt: dueAt, minExpiry: minExpiry, usage: usage})
+	return index, index < len(q.slots) && q.slots[index].dueAt == dueAt
+}
+
+// enqueue adds an order whose expiry is at least minExpiry, to be tried at dueAt or just after.
+func (q *expiryQueue) enqueue(key []byte, minExpiry, dueAt keyspace.Timestamp, usage *expiryUsage) {
+	index, isFound := q.findSlot(getSlotEnd(dueAt), usage)
+	if !isFound {
+		q.slots = slices.Insert(q.slots, index, &expirySlot{dueAt: getSlotEnd(dueAt), minExpiry: minExpiry, usage: usage})
 	}
 	slot := q.slots[index]
 	slot.keys, slot.minExpiry = wire.AppendBytes(slot.keys, key), min(slot.minExpiry, minExpiry)
@@ -147,6 +156,7 @@ type orderExpiry struct {
 
 // startBatch returns the number of keys that it has taken from slot.
 func (e *shardExpiry) startBatch(slot *expirySlot, maxKeyCount int) int {
+	slot.purge()
 	b, reader := &expiryBatch{shardExpiry: e, slot: slot}, wire.NewReader(slot.keys)
 	for reader.Len() > 0 && len(b.keys) < maxKeyCount {
 		key := reader.Bytes()

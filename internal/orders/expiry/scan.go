@@ -27,6 +27,8 @@ const (
 	// every later deadline too, so the lead grows to loadLeadFactor times the last one's duration.
 	minLoadLead, maxLoadLead = 5 * time.Second, time.Minute
 	loadLeadFactor           = 4
+	// While the queue has room, the lead doubles up to maxLongLead. Holds with a shorter timeout then need no load.
+	maxLongLead = 150 * time.Second
 	// maxQueuedKeyBytes bounds a shard's first tries. It holds about 1.5 million UUIDs.
 	maxQueuedKeyBytes = 32 << 20
 	// maxRetryKeyBytes bounds its retries, which accumulate while a shard that they need is down.
@@ -42,9 +44,9 @@ var (
 	pathExpiryFollowed = coverage.NewPath("expiry_found_among_changes")
 )
 
-// shardExpiry expires the holds of one range. It queues those that fall due before a horizon, a few
-// seconds ahead, and finds them with two scans: one follows new orders, and one loads the stored
-// orders whenever the horizon moves. So its memory does not grow with the hold timeout.
+// shardExpiry expires the holds of one range. It queues those that fall due before a horizon, which is as far ahead
+// as the queue's limit allows, and finds them with two scans: one follows new and finished orders, and one loads the
+// stored orders whenever the horizon passes a deadline. So its memory is bounded whatever the hold timeout.
 type shardExpiry struct {
 	*Expirer
 	keys      keyspace.Range
@@ -62,6 +64,8 @@ type shardExpiry struct {
 	nextExpiry   keyspace.Timestamp
 	follow, load expiryScan
 	loadDuration time.Duration
+	// longLead is zero at the start, and after the queue has been full.
+	longLead time.Duration
 	// minDroppedExpiry, unless zero, is a lower bound on the expiries of the retries that found no room. The next reload finds them.
 	minDroppedExpiry keyspace.Timestamp
 	reload           expiryScan
@@ -171,15 +175,19 @@ func (e *shardExpiry) estimateTimestamp(elapsed time.Duration) keyspace.Timestam
 
 // moveHorizon runs between two passes of follow, each of which must use one horizon.
 func (e *shardExpiry) moveHorizon() {
-	lead := min(max(loadLeadFactor*e.loadDuration, minLoadLead), maxLoadLead)
+	lead := max(min(loadLeadFactor*e.loadDuration, maxLoadLead), minLoadLead, e.longLead)
 	if e.load.isRunning() || e.horizon.Time().Sub(e.now.Time()) >= lead {
 		return
 	}
-	if e.firstTries.queuedBytes > maxQueuedKeyBytes/2 && e.horizon > e.now {
+	horizon := keyspace.NewTimestamp(e.now.Time().Add(2 * lead))
+	needsLoad, hasRoom := e.nextExpiry <= horizon, e.firstTries.queuedBytes <= maxQueuedKeyBytes/2
+	if needsLoad && !hasRoom && e.horizon > e.now {
 		return // A load would soon lower the horizon again.
 	}
-	e.horizon = keyspace.NewTimestamp(e.now.Time().Add(2 * lead))
-	if e.nextExpiry > e.horizon {
+	if e.horizon = horizon; hasRoom {
+		e.longLead = min(2*lead, maxLongLead)
+	}
+	if !needsLoad {
 		e.loadedHorizon = e.horizon
 		return
 	}
@@ -195,7 +203,8 @@ func (e *shardExpiry) startFollowing() {
 		e.followedTS = passTS // The first load finds the earlier orders.
 		return
 	}
-	e.follow = e.newScan(kv.ScanFilter{ChangedAfter: e.followedTS, ExpiresBy: e.horizon}, func() { e.followedTS = passTS })
+	filter := kv.ScanFilter{ChangedAfter: e.followedTS, ExpiresBy: e.horizon, IncludesFinished: true}
+	e.follow = e.newScan(filter, func() { e.followedTS = passTS })
 }
 
 // startReload covers every order that has been tried, which may be just before it was due.
@@ -234,10 +243,12 @@ func (e *shardExpiry) scanPage(scan *expiryScan, part *scanPart, usage *expiryUs
 			return
 		}
 		for _, row := range page.Rows {
-			expiry, _ := schema.GetExpiry(row.Key, row.Value, row.CommitTS)
-			if row.CommitTS <= e.suspendedTS {
+			switch expiry, isHeld := schema.GetExpiry(row.Key, row.Value, row.CommitTS); {
+			case !isHeld:
+				e.removeFinished(row.Key, expiry)
+			case row.CommitTS <= e.suspendedTS:
 				e.minSuspendedExpiry = min(cmp.Or(e.minSuspendedExpiry, expiry), expiry)
-			} else if expiry <= e.horizon || scan == &e.reload { // The horizon may have been lowered since the request.
+			case expiry <= e.horizon || scan == &e.reload: // The horizon may have been lowered since the request.
 				e.enqueue(row.Key, expiry, max(expiry, e.now), usage)
 			}
 		}
@@ -266,7 +277,7 @@ func (e *shardExpiry) lowerHorizon() {
 		for keys := wire.NewReader(last.keys); keys.Len() > 0; {
 			last.usage.queuedBytes -= len(keys.Bytes())
 		}
-		e.slots = slices.Delete(e.slots, len(e.slots)-1, len(e.slots))
+		e.slots, e.longLead = slices.Delete(e.slots, len(e.slots)-1, len(e.slots)), 0
 		e.horizon, e.nextExpiry = min(e.horizon, last.minExpiry-1), min(e.nextExpiry, last.minExpiry)
 		for _, bound := range []*keyspace.Timestamp{&e.loadedHorizon, &e.load.filter.ExpiresBy, &e.follow.filter.ExpiresBy} {
 			*bound = min(*bound, e.horizon)
