@@ -34,6 +34,8 @@ type bufferedCells struct {
 	locators []locator
 	// visitedCount counts the records in the window.
 	visitedCount int
+	// keptCount is the number of cells that the last lowerEnd has kept.
+	keptCount int
 	// finishedCounters has, by sort key, counters whose older cells cannot matter at the snapshot.
 	finishedCounters *[finishedCounterCount][]byte
 }
@@ -89,7 +91,7 @@ func (b *bufferedCells) addGroup(bufferIndex int, group []locator) {
 		b.ranks = append(b.ranks, location.getSortKey()<<addressBits|uint64(len(b.locators)))
 		b.locators = append(b.locators, locator(bufferIndex)<<addressBits|location%(1<<addressBits))
 	}
-	if len(b.ranks) > 2*b.maxCount {
+	if len(b.ranks) > 2*max(b.maxCount, b.keptCount) {
 		b.lowerEnd()
 	}
 }
@@ -117,10 +119,10 @@ func (b *bufferedCells) lowerEnd() {
 		count--
 	}
 	if count < b.maxCount/2 { // One key has most of the cells, and a page cannot end within it.
-		b.maxCount *= 2
+		b.keptCount = len(b.ranks)
 		return
 	}
-	b.end, b.ranks = end, b.ranks[:count]
+	b.end, b.ranks, b.keptCount = end, b.ranks[:count], count
 }
 
 // sort orders the cells by key, newest first. Sorting integers leaves the slow sort only the keys that share a sort key.
