@@ -76,6 +76,17 @@ http:
     - selector: jorvik.v1.AdminService.Restore
       post: /v1/backup:restore
       body: "*"
+    - selector: jorvik.v1.AdminService.StartContinuousBackup
+      post: /v1/continuousBackup:start
+      body: "*"
+    - selector: jorvik.v1.AdminService.GetContinuousBackup
+      get: /v1/continuousBackup
+    - selector: jorvik.v1.AdminService.StopContinuousBackup
+      post: /v1/continuousBackup:stop
+      body: "*"
+    - selector: jorvik.v1.AdminService.RestoreContinuousBackup
+      post: /v1/continuousBackup:restore
+      body: "*"
     - selector: jorvik.v1.AdminService.ResumeExpiry
       post: /v1/expiry:resume
       body: "*"

@@ -18,6 +18,7 @@ var layers = [][]string{
 	{"tools"},
 	{"client"},
 	{"serving"},
+	{"backup"},
 	{"orders"},
 	{"api"}, // No later layer knows what an order is.
 	{"kv", "cluster"},

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/jorvik-market/jorvik/internal/backup/continuous"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
 	"github.com/jorvik-market/jorvik/internal/replication/replica"
@@ -23,6 +24,9 @@ type scenario struct {
 	// classicGatewayRate is the share of gateway processes that make no fast attempts.
 	classicGatewayRate float64
 	meta               meta.Config
+
+	// backups is nil unless the run has a continuous backup.
+	backups *continuous.Settings
 
 	// usesMemoryEngine selects the engine that drops garbage at once over the production one.
 	usesMemoryEngine bool

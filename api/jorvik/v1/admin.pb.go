@@ -11,6 +11,7 @@ package jorvikv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -757,11 +758,494 @@ func (x *ResumeExpiryResponse) GetCommitTs() uint64 {
 	return 0
 }
 
+type StartContinuousBackupRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Url           string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`             // file:///PATH, which all servers must share, or s3://BUCKET/PREFIX.
+	Recipient     string                 `protobuf:"bytes,2,opt,name=recipient,proto3" json:"recipient,omitempty"` // Optional. The age public key for which the data is encrypted.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartContinuousBackupRequest) Reset() {
+	*x = StartContinuousBackupRequest{}
+	mi := &file_jorvik_v1_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartContinuousBackupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartContinuousBackupRequest) ProtoMessage() {}
+
+func (x *StartContinuousBackupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_jorvik_v1_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartContinuousBackupRequest.ProtoReflect.Descriptor instead.
+func (*StartContinuousBackupRequest) Descriptor() ([]byte, []int) {
+	return file_jorvik_v1_admin_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *StartContinuousBackupRequest) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *StartContinuousBackupRequest) GetRecipient() string {
+	if x != nil {
+		return x.Recipient
+	}
+	return ""
+}
+
+type StartContinuousBackupResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Backup        *ContinuousBackup      `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartContinuousBackupResponse) Reset() {
+	*x = StartContinuousBackupResponse{}
+	mi := &file_jorvik_v1_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartContinuousBackupResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartContinuousBackupResponse) ProtoMessage() {}
+
+func (x *StartContinuousBackupResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_jorvik_v1_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartContinuousBackupResponse.ProtoReflect.Descriptor instead.
+func (*StartContinuousBackupResponse) Descriptor() ([]byte, []int) {
+	return file_jorvik_v1_admin_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *StartContinuousBackupResponse) GetBackup() *ContinuousBackup {
+	if x != nil {
+		return x.Backup
+	}
+	return nil
+}
+
+type GetContinuousBackupRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetContinuousBackupRequest) Reset() {
+	*x = GetContinuousBackupRequest{}
+	mi := &file_jorvik_v1_admin_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetContinuousBackupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetContinuousBackupRequest) ProtoMessage() {}
+
+func (x *GetContinuousBackupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_jorvik_v1_admin_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetContinuousBackupRequest.ProtoReflect.Descriptor instead.
+func (*GetContinuousBackupRequest) Descriptor() ([]byte, []int) {
+	return file_jorvik_v1_admin_proto_rawDescGZIP(), []int{12}
+}
+
+type StopContinuousBackupRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StopContinuousBackupRequest) Reset() {
+	*x = StopContinuousBackupRequest{}
+	mi := &file_jorvik_v1_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StopContinuousBackupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StopContinuousBackupRequest) ProtoMessage() {}
+
+func (x *StopContinuousBackupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_jorvik_v1_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StopContinuousBackupRequest.ProtoReflect.Descriptor instead.
+func (*StopContinuousBackupRequest) Descriptor() ([]byte, []int) {
+	return file_jorvik_v1_admin_proto_rawDescGZIP(), []int{13}
+}
+
+type StopContinuousBackupResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Backup        *ContinuousBackup      `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StopContinuousBackupResponse) Reset() {
+	*x = StopContinuousBackupResponse{}
+	mi := &file_jorvik_v1_admin_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StopContinuousBackupResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StopContinuousBackupResponse) ProtoMessage() {}
+
+func (x *StopContinuousBackupResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_jorvik_v1_admin_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StopContinuousBackupResponse.ProtoReflect.Descriptor instead.
+func (*StopContinuousBackupResponse) Descriptor() ([]byte, []int) {
+	return file_jorvik_v1_admin_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *StopContinuousBackupResponse) GetBackup() *ContinuousBackup {
+	if x != nil {
+		return x.Backup
+	}
+	return nil
+}
+
+type ContinuousBackup struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Url       string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"` // Empty if no backup has run.
+	Recipient string                 `protobuf:"bytes,2,opt,name=recipient,proto3" json:"recipient,omitempty"`
+	IsRunning bool                   `protobuf:"varint,3,opt,name=is_running,json=isRunning,proto3" json:"is_running,omitempty"`
+	// Every time between these two can be restored. They are absent until the first base is complete.
+	RecoverableFrom  *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=recoverable_from,json=recoverableFrom,proto3" json:"recoverable_from,omitempty"`
+	RecoverableUntil *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=recoverable_until,json=recoverableUntil,proto3" json:"recoverable_until,omitempty"`
+	LagMs            int64                  `protobuf:"varint,6,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"` // The age of recoverable_until, or without it that of the backup. 0 unless is_running.
+	IsWritingBase    bool                   `protobuf:"varint,7,opt,name=is_writing_base,json=isWritingBase,proto3" json:"is_writing_base,omitempty"`
+	Error            string                 `protobuf:"bytes,8,opt,name=error,proto3" json:"error,omitempty"` // The last failure of the work that the servers are retrying, if any.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ContinuousBackup) Reset() {
+	*x = ContinuousBackup{}
+	mi := &file_jorvik_v1_admin_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ContinuousBackup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ContinuousBackup) ProtoMessage() {}
+
+func (x *ContinuousBackup) ProtoReflect() protoreflect.Message {
+	mi := &file_jorvik_v1_admin_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ContinuousBackup.ProtoReflect.Descriptor instead.
+func (*ContinuousBackup) Descriptor() ([]byte, []int) {
+	return file_jorvik_v1_admin_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ContinuousBackup) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *ContinuousBackup) GetRecipient() string {
+	if x != nil {
+		return x.Recipient
+	}
+	return ""
+}
+
+func (x *ContinuousBackup) GetIsRunning() bool {
+	if x != nil {
+		return x.IsRunning
+	}
+	return false
+}
+
+func (x *ContinuousBackup) GetRecoverableFrom() *timestamppb.Timestamp {
+	if x != nil {
+		return x.RecoverableFrom
+	}
+	return nil
+}
+
+func (x *ContinuousBackup) GetRecoverableUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.RecoverableUntil
+	}
+	return nil
+}
+
+func (x *ContinuousBackup) GetLagMs() int64 {
+	if x != nil {
+		return x.LagMs
+	}
+	return 0
+}
+
+func (x *ContinuousBackup) GetIsWritingBase() bool {
+	if x != nil {
+		return x.IsWritingBase
+	}
+	return false
+}
+
+func (x *ContinuousBackup) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+type RestoreContinuousBackupRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"` // Random and not 0. The same in all calls of one restore.
+	Url       string                 `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
+	// The default is the time of an interrupted restore, or else the latest. It is exact to a millisecond.
+	Until         *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=until,proto3" json:"until,omitempty"`
+	Identity      string                 `protobuf:"bytes,4,opt,name=identity,proto3" json:"identity,omitempty"`                        // The contents of an age identity file. The servers keep it only in memory.
+	SnapshotTs    uint64                 `protobuf:"varint,5,opt,name=snapshot_ts,json=snapshotTs,proto3" json:"snapshot_ts,omitempty"` // That of the last response.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreContinuousBackupRequest) Reset() {
+	*x = RestoreContinuousBackupRequest{}
+	mi := &file_jorvik_v1_admin_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreContinuousBackupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreContinuousBackupRequest) ProtoMessage() {}
+
+func (x *RestoreContinuousBackupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_jorvik_v1_admin_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreContinuousBackupRequest.ProtoReflect.Descriptor instead.
+func (*RestoreContinuousBackupRequest) Descriptor() ([]byte, []int) {
+	return file_jorvik_v1_admin_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *RestoreContinuousBackupRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *RestoreContinuousBackupRequest) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *RestoreContinuousBackupRequest) GetUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Until
+	}
+	return nil
+}
+
+func (x *RestoreContinuousBackupRequest) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
+func (x *RestoreContinuousBackupRequest) GetSnapshotTs() uint64 {
+	if x != nil {
+		return x.SnapshotTs
+	}
+	return 0
+}
+
+type RestoreContinuousBackupResponse struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	SnapshotTs         uint64                 `protobuf:"varint,1,opt,name=snapshot_ts,json=snapshotTs,proto3" json:"snapshot_ts,omitempty"` // 0 while the manifests are being verified.
+	SnapshotTime       *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=snapshot_time,json=snapshotTime,proto3" json:"snapshot_time,omitempty"`
+	IsFinished         bool                   `protobuf:"varint,3,opt,name=is_finished,json=isFinished,proto3" json:"is_finished,omitempty"` // The cluster serves calls.
+	RangeCount         int32                  `protobuf:"varint,4,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
+	RestoredRangeCount int32                  `protobuf:"varint,5,opt,name=restored_range_count,json=restoredRangeCount,proto3" json:"restored_range_count,omitempty"`
+	// These count the restored ranges.
+	RowCount           int64 `protobuf:"varint,6,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	SuspendedHoldCount int64 `protobuf:"varint,7,opt,name=suspended_hold_count,json=suspendedHoldCount,proto3" json:"suspended_hold_count,omitempty"` // Holds that do not expire until ResumeExpiry.
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *RestoreContinuousBackupResponse) Reset() {
+	*x = RestoreContinuousBackupResponse{}
+	mi := &file_jorvik_v1_admin_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreContinuousBackupResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreContinuousBackupResponse) ProtoMessage() {}
+
+func (x *RestoreContinuousBackupResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_jorvik_v1_admin_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreContinuousBackupResponse.ProtoReflect.Descriptor instead.
+func (*RestoreContinuousBackupResponse) Descriptor() ([]byte, []int) {
+	return file_jorvik_v1_admin_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RestoreContinuousBackupResponse) GetSnapshotTs() uint64 {
+	if x != nil {
+		return x.SnapshotTs
+	}
+	return 0
+}
+
+func (x *RestoreContinuousBackupResponse) GetSnapshotTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.SnapshotTime
+	}
+	return nil
+}
+
+func (x *RestoreContinuousBackupResponse) GetIsFinished() bool {
+	if x != nil {
+		return x.IsFinished
+	}
+	return false
+}
+
+func (x *RestoreContinuousBackupResponse) GetRangeCount() int32 {
+	if x != nil {
+		return x.RangeCount
+	}
+	return 0
+}
+
+func (x *RestoreContinuousBackupResponse) GetRestoredRangeCount() int32 {
+	if x != nil {
+		return x.RestoredRangeCount
+	}
+	return 0
+}
+
+func (x *RestoreContinuousBackupResponse) GetRowCount() int64 {
+	if x != nil {
+		return x.RowCount
+	}
+	return 0
+}
+
+func (x *RestoreContinuousBackupResponse) GetSuspendedHoldCount() int64 {
+	if x != nil {
+		return x.SuspendedHoldCount
+	}
+	return 0
+}
+
 var File_jorvik_v1_admin_proto protoreflect.FileDescriptor
 
 const file_jorvik_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x15jorvik/v1/admin.proto\x12\tjorvik.v1\"+\n" +
+	"\x15jorvik/v1/admin.proto\x12\tjorvik.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"+\n" +
 	"\x10GetStatusRequest\x12\x17\n" +
 	"\aitem_id\x18\x01 \x01(\tR\x06itemId\"\xe6\x03\n" +
 	"\x11GetStatusResponse\x12+\n" +
@@ -833,11 +1317,53 @@ const file_jorvik_v1_admin_proto_rawDesc = "" +
 	"\x0fRestoreResponse\"\x15\n" +
 	"\x13ResumeExpiryRequest\"3\n" +
 	"\x14ResumeExpiryResponse\x12\x1b\n" +
-	"\tcommit_ts\x18\x01 \x01(\x04R\bcommitTs2\xa8\x02\n" +
+	"\tcommit_ts\x18\x01 \x01(\x04R\bcommitTs\"N\n" +
+	"\x1cStartContinuousBackupRequest\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x12\x1c\n" +
+	"\trecipient\x18\x02 \x01(\tR\trecipient\"T\n" +
+	"\x1dStartContinuousBackupResponse\x123\n" +
+	"\x06backup\x18\x01 \x01(\v2\x1b.jorvik.v1.ContinuousBackupR\x06backup\"\x1c\n" +
+	"\x1aGetContinuousBackupRequest\"\x1d\n" +
+	"\x1bStopContinuousBackupRequest\"S\n" +
+	"\x1cStopContinuousBackupResponse\x123\n" +
+	"\x06backup\x18\x01 \x01(\v2\x1b.jorvik.v1.ContinuousBackupR\x06backup\"\xc6\x02\n" +
+	"\x10ContinuousBackup\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x12\x1c\n" +
+	"\trecipient\x18\x02 \x01(\tR\trecipient\x12\x1d\n" +
+	"\n" +
+	"is_running\x18\x03 \x01(\bR\tisRunning\x12E\n" +
+	"\x10recoverable_from\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x0frecoverableFrom\x12G\n" +
+	"\x11recoverable_until\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x10recoverableUntil\x12\x15\n" +
+	"\x06lag_ms\x18\x06 \x01(\x03R\x05lagMs\x12&\n" +
+	"\x0fis_writing_base\x18\a \x01(\bR\risWritingBase\x12\x14\n" +
+	"\x05error\x18\b \x01(\tR\x05error\"\xc0\x01\n" +
+	"\x1eRestoreContinuousBackupRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x10\n" +
+	"\x03url\x18\x02 \x01(\tR\x03url\x120\n" +
+	"\x05until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12\x1a\n" +
+	"\bidentity\x18\x04 \x01(\tR\bidentity\x12\x1f\n" +
+	"\vsnapshot_ts\x18\x05 \x01(\x04R\n" +
+	"snapshotTs\"\xc6\x02\n" +
+	"\x1fRestoreContinuousBackupResponse\x12\x1f\n" +
+	"\vsnapshot_ts\x18\x01 \x01(\x04R\n" +
+	"snapshotTs\x12?\n" +
+	"\rsnapshot_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\fsnapshotTime\x12\x1f\n" +
+	"\vis_finished\x18\x03 \x01(\bR\n" +
+	"isFinished\x12\x1f\n" +
+	"\vrange_count\x18\x04 \x01(\x05R\n" +
+	"rangeCount\x120\n" +
+	"\x14restored_range_count\x18\x05 \x01(\x05R\x12restoredRangeCount\x12\x1b\n" +
+	"\trow_count\x18\x06 \x01(\x03R\browCount\x120\n" +
+	"\x14suspended_hold_count\x18\a \x01(\x03R\x12suspendedHoldCount2\xca\x05\n" +
 	"\fAdminService\x12F\n" +
 	"\tGetStatus\x12\x1b.jorvik.v1.GetStatusRequest\x1a\x1c.jorvik.v1.GetStatusResponse\x12=\n" +
 	"\x06Backup\x12\x18.jorvik.v1.BackupRequest\x1a\x19.jorvik.v1.BackupResponse\x12@\n" +
-	"\aRestore\x12\x19.jorvik.v1.RestoreRequest\x1a\x1a.jorvik.v1.RestoreResponse\x12O\n" +
+	"\aRestore\x12\x19.jorvik.v1.RestoreRequest\x1a\x1a.jorvik.v1.RestoreResponse\x12j\n" +
+	"\x15StartContinuousBackup\x12'.jorvik.v1.StartContinuousBackupRequest\x1a(.jorvik.v1.StartContinuousBackupResponse\x12Y\n" +
+	"\x13GetContinuousBackup\x12%.jorvik.v1.GetContinuousBackupRequest\x1a\x1b.jorvik.v1.ContinuousBackup\x12g\n" +
+	"\x14StopContinuousBackup\x12&.jorvik.v1.StopContinuousBackupRequest\x1a'.jorvik.v1.StopContinuousBackupResponse\x12p\n" +
+	"\x17RestoreContinuousBackup\x12).jorvik.v1.RestoreContinuousBackupRequest\x1a*.jorvik.v1.RestoreContinuousBackupResponse\x12O\n" +
 	"\fResumeExpiry\x12\x1e.jorvik.v1.ResumeExpiryRequest\x1a\x1f.jorvik.v1.ResumeExpiryResponseB8Z6github.com/jorvik-market/jorvik/api/jorvik/v1;jorvikv1b\x06proto3"
 
 var (
@@ -852,35 +1378,58 @@ func file_jorvik_v1_admin_proto_rawDescGZIP() []byte {
 	return file_jorvik_v1_admin_proto_rawDescData
 }
 
-var file_jorvik_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_jorvik_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_jorvik_v1_admin_proto_goTypes = []any{
-	(*GetStatusRequest)(nil),     // 0: jorvik.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),    // 1: jorvik.v1.GetStatusResponse
-	(*NodeStatus)(nil),           // 2: jorvik.v1.NodeStatus
-	(*ShardStatus)(nil),          // 3: jorvik.v1.ShardStatus
-	(*BackupRequest)(nil),        // 4: jorvik.v1.BackupRequest
-	(*BackupResponse)(nil),       // 5: jorvik.v1.BackupResponse
-	(*RestoreRequest)(nil),       // 6: jorvik.v1.RestoreRequest
-	(*RestoreResponse)(nil),      // 7: jorvik.v1.RestoreResponse
-	(*ResumeExpiryRequest)(nil),  // 8: jorvik.v1.ResumeExpiryRequest
-	(*ResumeExpiryResponse)(nil), // 9: jorvik.v1.ResumeExpiryResponse
+	(*GetStatusRequest)(nil),                // 0: jorvik.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),               // 1: jorvik.v1.GetStatusResponse
+	(*NodeStatus)(nil),                      // 2: jorvik.v1.NodeStatus
+	(*ShardStatus)(nil),                     // 3: jorvik.v1.ShardStatus
+	(*BackupRequest)(nil),                   // 4: jorvik.v1.BackupRequest
+	(*BackupResponse)(nil),                  // 5: jorvik.v1.BackupResponse
+	(*RestoreRequest)(nil),                  // 6: jorvik.v1.RestoreRequest
+	(*RestoreResponse)(nil),                 // 7: jorvik.v1.RestoreResponse
+	(*ResumeExpiryRequest)(nil),             // 8: jorvik.v1.ResumeExpiryRequest
+	(*ResumeExpiryResponse)(nil),            // 9: jorvik.v1.ResumeExpiryResponse
+	(*StartContinuousBackupRequest)(nil),    // 10: jorvik.v1.StartContinuousBackupRequest
+	(*StartContinuousBackupResponse)(nil),   // 11: jorvik.v1.StartContinuousBackupResponse
+	(*GetContinuousBackupRequest)(nil),      // 12: jorvik.v1.GetContinuousBackupRequest
+	(*StopContinuousBackupRequest)(nil),     // 13: jorvik.v1.StopContinuousBackupRequest
+	(*StopContinuousBackupResponse)(nil),    // 14: jorvik.v1.StopContinuousBackupResponse
+	(*ContinuousBackup)(nil),                // 15: jorvik.v1.ContinuousBackup
+	(*RestoreContinuousBackupRequest)(nil),  // 16: jorvik.v1.RestoreContinuousBackupRequest
+	(*RestoreContinuousBackupResponse)(nil), // 17: jorvik.v1.RestoreContinuousBackupResponse
+	(*timestamppb.Timestamp)(nil),           // 18: google.protobuf.Timestamp
 }
 var file_jorvik_v1_admin_proto_depIdxs = []int32{
-	2, // 0: jorvik.v1.GetStatusResponse.nodes:type_name -> jorvik.v1.NodeStatus
-	3, // 1: jorvik.v1.GetStatusResponse.shards:type_name -> jorvik.v1.ShardStatus
-	0, // 2: jorvik.v1.AdminService.GetStatus:input_type -> jorvik.v1.GetStatusRequest
-	4, // 3: jorvik.v1.AdminService.Backup:input_type -> jorvik.v1.BackupRequest
-	6, // 4: jorvik.v1.AdminService.Restore:input_type -> jorvik.v1.RestoreRequest
-	8, // 5: jorvik.v1.AdminService.ResumeExpiry:input_type -> jorvik.v1.ResumeExpiryRequest
-	1, // 6: jorvik.v1.AdminService.GetStatus:output_type -> jorvik.v1.GetStatusResponse
-	5, // 7: jorvik.v1.AdminService.Backup:output_type -> jorvik.v1.BackupResponse
-	7, // 8: jorvik.v1.AdminService.Restore:output_type -> jorvik.v1.RestoreResponse
-	9, // 9: jorvik.v1.AdminService.ResumeExpiry:output_type -> jorvik.v1.ResumeExpiryResponse
-	6, // [6:10] is the sub-list for method output_type
-	2, // [2:6] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2,  // 0: jorvik.v1.GetStatusResponse.nodes:type_name -> jorvik.v1.NodeStatus
+	3,  // 1: jorvik.v1.GetStatusResponse.shards:type_name -> jorvik.v1.ShardStatus
+	15, // 2: jorvik.v1.StartContinuousBackupResponse.backup:type_name -> jorvik.v1.ContinuousBackup
+	15, // 3: jorvik.v1.StopContinuousBackupResponse.backup:type_name -> jorvik.v1.ContinuousBackup
+	18, // 4: jorvik.v1.ContinuousBackup.recoverable_from:type_name -> google.protobuf.Timestamp
+	18, // 5: jorvik.v1.ContinuousBackup.recoverable_until:type_name -> google.protobuf.Timestamp
+	18, // 6: jorvik.v1.RestoreContinuousBackupRequest.until:type_name -> google.protobuf.Timestamp
+	18, // 7: jorvik.v1.RestoreContinuousBackupResponse.snapshot_time:type_name -> google.protobuf.Timestamp
+	0,  // 8: jorvik.v1.AdminService.GetStatus:input_type -> jorvik.v1.GetStatusRequest
+	4,  // 9: jorvik.v1.AdminService.Backup:input_type -> jorvik.v1.BackupRequest
+	6,  // 10: jorvik.v1.AdminService.Restore:input_type -> jorvik.v1.RestoreRequest
+	10, // 11: jorvik.v1.AdminService.StartContinuousBackup:input_type -> jorvik.v1.StartContinuousBackupRequest
+	12, // 12: jorvik.v1.AdminService.GetContinuousBackup:input_type -> jorvik.v1.GetContinuousBackupRequest
+	13, // 13: jorvik.v1.AdminService.StopContinuousBackup:input_type -> jorvik.v1.StopContinuousBackupRequest
+	16, // 14: jorvik.v1.AdminService.RestoreContinuousBackup:input_type -> jorvik.v1.RestoreContinuousBackupRequest
+	8,  // 15: jorvik.v1.AdminService.ResumeExpiry:input_type -> jorvik.v1.ResumeExpiryRequest
+	1,  // 16: jorvik.v1.AdminService.GetStatus:output_type -> jorvik.v1.GetStatusResponse
+	5,  // 17: jorvik.v1.AdminService.Backup:output_type -> jorvik.v1.BackupResponse
+	7,  // 18: jorvik.v1.AdminService.Restore:output_type -> jorvik.v1.RestoreResponse
+	11, // 19: jorvik.v1.AdminService.StartContinuousBackup:output_type -> jorvik.v1.StartContinuousBackupResponse
+	15, // 20: jorvik.v1.AdminService.GetContinuousBackup:output_type -> jorvik.v1.ContinuousBackup
+	14, // 21: jorvik.v1.AdminService.StopContinuousBackup:output_type -> jorvik.v1.StopContinuousBackupResponse
+	17, // 22: jorvik.v1.AdminService.RestoreContinuousBackup:output_type -> jorvik.v1.RestoreContinuousBackupResponse
+	9,  // 23: jorvik.v1.AdminService.ResumeExpiry:output_type -> jorvik.v1.ResumeExpiryResponse
+	16, // [16:24] is the sub-list for method output_type
+	8,  // [8:16] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_jorvik_v1_admin_proto_init() }
@@ -895,7 +1444,7 @@ func file_jorvik_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jorvik_v1_admin_proto_rawDesc), len(file_jorvik_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,10 +21,14 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	AdminService_GetStatus_FullMethodName    = "/jorvik.v1.AdminService/GetStatus"
-	AdminService_Backup_FullMethodName       = "/jorvik.v1.AdminService/Backup"
-	AdminService_Restore_FullMethodName      = "/jorvik.v1.AdminService/Restore"
-	AdminService_ResumeExpiry_FullMethodName = "/jorvik.v1.AdminService/ResumeExpiry"
+	AdminService_GetStatus_FullMethodName               = "/jorvik.v1.AdminService/GetStatus"
+	AdminService_Backup_FullMethodName                  = "/jorvik.v1.AdminService/Backup"
+	AdminService_Restore_FullMethodName                 = "/jorvik.v1.AdminService/Restore"
+	AdminService_StartContinuousBackup_FullMethodName   = "/jorvik.v1.AdminService/StartContinuousBackup"
+	AdminService_GetContinuousBackup_FullMethodName     = "/jorvik.v1.AdminService/GetContinuousBackup"
+	AdminService_StopContinuousBackup_FullMethodName    = "/jorvik.v1.AdminService/StopContinuousBackup"
+	AdminService_RestoreContinuousBackup_FullMethodName = "/jorvik.v1.AdminService/RestoreContinuousBackup"
+	AdminService_ResumeExpiry_FullMethodName            = "/jorvik.v1.AdminService/ResumeExpiry"
 )
 
 // AdminServiceClient is the client API for AdminService service.
@@ -45,6 +49,20 @@ type AdminServiceClient interface {
 	// nor `finish` gives FAILED_PRECONDITION once the restore has finished. Send the header
 	// jorvik-cluster-id, so that all calls reach one cluster. It needs the admin role.
 	Restore(ctx context.Context, in *RestoreRequest, opts ...grpc.CallOption) (*RestoreResponse, error)
+	// StartContinuousBackup makes the servers write a base, and then every change, to a directory or a bucket.
+	// It is idempotent. Another running backup, or a destination that is unusable or holds anything but this
+	// cluster's backup, gives FAILED_PRECONDITION. It needs the admin role.
+	StartContinuousBackup(ctx context.Context, in *StartContinuousBackupRequest, opts ...grpc.CallOption) (*StartContinuousBackupResponse, error)
+	// GetContinuousBackup describes the running backup, or else the last one. It needs the read role.
+	GetContinuousBackup(ctx context.Context, in *GetContinuousBackupRequest, opts ...grpc.CallOption) (*ContinuousBackup, error)
+	// StopContinuousBackup waits up to 6 s for the changes until now to be written, and ends the backup.
+	// It is idempotent. It needs the admin role.
+	StopContinuousBackup(ctx context.Context, in *StopContinuousBackupRequest, opts ...grpc.CallOption) (*StopContinuousBackupResponse, error)
+	// RestoreContinuousBackup makes the servers of an empty cluster load one snapshot of a continuous backup,
+	// and reports their progress. Repeat the call, with the response's snapshot_ts, until is_finished; the
+	// servers stop 15 s after the last one. A later restore of the same snapshot resumes. A missing, damaged
+	// or foreign object gives DATA_LOSS, and the cluster stays closed. It needs the admin role.
+	RestoreContinuousBackup(ctx context.Context, in *RestoreContinuousBackupRequest, opts ...grpc.CallOption) (*RestoreContinuousBackupResponse, error)
 	// ResumeExpiry lets the holds that a restore has written expire. Until then they stay held, and can be
 	// captured after their expires_at. It is idempotent, and cannot be undone. A cluster that has not finished
 	// a restore gives FAILED_PRECONDITION. It needs the admin role.
@@ -89,6 +107,46 @@ func (c *adminServiceClient) Restore(ctx context.Context, in *RestoreRequest, op
 	return out, nil
 }
 
+func (c *adminServiceClient) StartContinuousBackup(ctx context.Context, in *StartContinuousBackupRequest, opts ...grpc.CallOption) (*StartContinuousBackupResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(StartContinuousBackupResponse)
+	err := c.cc.Invoke(ctx, AdminService_StartContinuousBackup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminServiceClient) GetContinuousBackup(ctx context.Context, in *GetContinuousBackupRequest, opts ...grpc.CallOption) (*ContinuousBackup, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ContinuousBackup)
+	err := c.cc.Invoke(ctx, AdminService_GetContinuousBackup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminServiceClient) StopContinuousBackup(ctx context.Context, in *StopContinuousBackupRequest, opts ...grpc.CallOption) (*StopContinuousBackupResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(StopContinuousBackupResponse)
+	err := c.cc.Invoke(ctx, AdminService_StopContinuousBackup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminServiceClient) RestoreContinuousBackup(ctx context.Context, in *RestoreContinuousBackupRequest, opts ...grpc.CallOption) (*RestoreContinuousBackupResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RestoreContinuousBackupResponse)
+	err := c.cc.Invoke(ctx, AdminService_RestoreContinuousBackup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminServiceClient) ResumeExpiry(ctx context.Context, in *ResumeExpiryRequest, opts ...grpc.CallOption) (*ResumeExpiryResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ResumeExpiryResponse)
@@ -117,6 +175,20 @@ type AdminServiceServer interface {
 	// nor `finish` gives FAILED_PRECONDITION once the restore has finished. Send the header
 	// jorvik-cluster-id, so that all calls reach one cluster. It needs the admin role.
 	Restore(context.Context, *RestoreRequest) (*RestoreResponse, error)
+	// StartContinuousBackup makes the servers write a base, and then every change, to a directory or a bucket.
+	// It is idempotent. Another running backup, or a destination that is unusable or holds anything but this
+	// cluster's backup, gives FAILED_PRECONDITION. It needs the admin role.
+	StartContinuousBackup(context.Context, *StartContinuousBackupRequest) (*StartContinuousBackupResponse, error)
+	// GetContinuousBackup describes the running backup, or else the last one. It needs the read role.
+	GetContinuousBackup(context.Context, *GetContinuousBackupRequest) (*ContinuousBackup, error)
+	// StopContinuousBackup waits up to 6 s for the changes until now to be written, and ends the backup.
+	// It is idempotent. It needs the admin role.
+	StopContinuousBackup(context.Context, *StopContinuousBackupRequest) (*StopContinuousBackupResponse, error)
+	// RestoreContinuousBackup makes the servers of an empty cluster load one snapshot of a continuous backup,
+	// and reports their progress. Repeat the call, with the response's snapshot_ts, until is_finished; the
+	// servers stop 15 s after the last one. A later restore of the same snapshot resumes. A missing, damaged
+	// or foreign object gives DATA_LOSS, and the cluster stays closed. It needs the admin role.
+	RestoreContinuousBackup(context.Context, *RestoreContinuousBackupRequest) (*RestoreContinuousBackupResponse, error)
 	// ResumeExpiry lets the holds that a restore has written expire. Until then they stay held, and can be
 	// captured after their expires_at. It is idempotent, and cannot be undone. A cluster that has not finished
 	// a restore gives FAILED_PRECONDITION. It needs the admin role.
@@ -139,6 +211,18 @@ func (UnimplementedAdminServiceServer) Backup(context.Context, *BackupRequest) (
 }
 func (UnimplementedAdminServiceServer) Restore(context.Context, *RestoreRequest) (*RestoreResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Restore not implemented")
+}
+func (UnimplementedAdminServiceServer) StartContinuousBackup(context.Context, *StartContinuousBackupRequest) (*StartContinuousBackupResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method StartContinuousBackup not implemented")
+}
+func (UnimplementedAdminServiceServer) GetContinuousBackup(context.Context, *GetContinuousBackupRequest) (*ContinuousBackup, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetContinuousBackup not implemented")
+}
+func (UnimplementedAdminServiceServer) StopContinuousBackup(context.Context, *StopContinuousBackupRequest) (*StopContinuousBackupResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method StopContinuousBackup not implemented")
+}
+func (UnimplementedAdminServiceServer) RestoreContinuousBackup(context.Context, *RestoreContinuousBackupRequest) (*RestoreContinuousBackupResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RestoreContinuousBackup not implemented")
 }
 func (UnimplementedAdminServiceServer) ResumeExpiry(context.Context, *ResumeExpiryRequest) (*ResumeExpiryResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ResumeExpiry not implemented")
@@ -218,6 +302,78 @@ func _AdminService_Restore_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _AdminService_StartContinuousBackup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(StartContinuousBackupRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).StartContinuousBackup(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_StartContinuousBackup_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).StartContinuousBackup(ctx, req.(*StartContinuousBackupRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _AdminService_GetContinuousBackup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetContinuousBackupRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).GetContinuousBackup(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_GetContinuousBackup_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).GetContinuousBackup(ctx, req.(*GetContinuousBackupRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _AdminService_StopContinuousBackup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(StopContinuousBackupRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).StopContinuousBackup(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_StopContinuousBackup_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).StopContinuousBackup(ctx, req.(*StopContinuousBackupRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _AdminService_RestoreContinuousBackup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RestoreContinuousBackupRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).RestoreContinuousBackup(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_RestoreContinuousBackup_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).RestoreContinuousBackup(ctx, req.(*RestoreContinuousBackupRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _AdminService_ResumeExpiry_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ResumeExpiryRequest)
 	if err := dec(in); err != nil {
@@ -254,6 +410,22 @@ var AdminService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Restore",
 			Handler:    _AdminService_Restore_Handler,
+		},
+		{
+			MethodName: "StartContinuousBackup",
+			Handler:    _AdminService_StartContinuousBackup_Handler,
+		},
+		{
+			MethodName: "GetContinuousBackup",
+			Handler:    _AdminService_GetContinuousBackup_Handler,
+		},
+		{
+			MethodName: "StopContinuousBackup",
+			Handler:    _AdminService_StopContinuousBackup_Handler,
+		},
+		{
+			MethodName: "RestoreContinuousBackup",
+			Handler:    _AdminService_RestoreContinuousBackup_Handler,
 		},
 		{
 			MethodName: "ResumeExpiry",

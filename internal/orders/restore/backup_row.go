@@ -132,17 +132,22 @@ func parseBackupRow(snapshotTS keyspace.Timestamp, encoded []byte) (kv.Row, erro
 // DecodeBackupRow decodes a row of the backup at snapshotTS, or returns the reason for which Restore refuses it.
 func DecodeBackupRow(snapshotTS keyspace.Timestamp, encoded []byte) (kv.Row, error) {
 	row, err := parseBackupRow(snapshotTS, encoded)
-	switch {
-	case err != nil:
+	if err != nil {
 		return kv.Row{}, err
-	case !kv.IsValidKey(row.Key):
-		return kv.Row{}, fmt.Errorf("the row's key has %d bytes; expected %d to %d", len(row.Key), keyspace.PrefixSize, kv.MaxKeySize)
-	case len(row.Value) > kv.MaxRowValueSize:
-		return kv.Row{}, fmt.Errorf("the row's value has %d bytes; the maximum is %d", len(row.Value), kv.MaxRowValueSize)
-	case row.Kind == kv.RowValue && (row.CommitTS == 0 || row.CommitTS > snapshotTS):
-		return kv.Row{}, fmt.Errorf("the row's commit_ts is %d; expected 1 to snapshot_ts %d", row.CommitTS, snapshotTS)
-	case !schema.IsStorableRow(row):
-		return kv.Row{}, fmt.Errorf("the row with the key %q is not one that a cluster stores", row.Key)
 	}
-	return row, nil
+	return row, validateRow(snapshotTS, row)
+}
+
+func validateRow(snapshotTS keyspace.Timestamp, row kv.Row) error {
+	switch {
+	case !kv.IsValidKey(row.Key):
+		return fmt.Errorf("the row's key has %d bytes; expected %d to %d", len(row.Key), keyspace.PrefixSize, kv.MaxKeySize)
+	case len(row.Value) > kv.MaxRowValueSize:
+		return fmt.Errorf("the row's value has %d bytes; the maximum is %d", len(row.Value), kv.MaxRowValueSize)
+	case row.Kind == kv.RowValue && (row.CommitTS == 0 || row.CommitTS > snapshotTS):
+		return fmt.Errorf("the row's commit_ts is %d; expected 1 to snapshot_ts %d", row.CommitTS, snapshotTS)
+	case !schema.IsStorableRow(row):
+		return fmt.Errorf("the row with the key %q is not one that a cluster stores", row.Key)
+	}
+	return nil
 }

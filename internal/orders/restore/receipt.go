@@ -103,7 +103,9 @@ func checkRuns(runs []rowRun, rowCount *uint64) error {
 
 // checkReceipts gives FAILED_PRECONDITION if the cluster is still closed, and lacks a row of the backup.
 func (r *Restorer) checkReceipts(rowCount *uint64, done func(error)) {
-	r.readReceipts(receiptKeyStart, nil, func(runs []rowRun, err error) {
+	var runs []rowRun
+	addRun := func(reader *wire.Reader) { runs = append(runs, readRowRun(reader)) }
+	r.scanReceipts(receiptKeyStart, receiptKeyEnd, addRun, func(err error) {
 		if err != nil {
 			done(err)
 			return
@@ -129,28 +131,28 @@ func (r *Restorer) checkReceipts(rowCount *uint64, done func(error)) {
 	})
 }
 
-// readReceipts appends the runs of the receipts from the key start on.
-func (r *Restorer) readReceipts(start []byte, runs []rowRun, done func([]rowRun, error)) {
-	request := txn.ScanRequest{Start: start, End: receiptKeyEnd, Limit: flow.MaxScanRows, IncludeFences: true}
+// scanReceipts calls readEntry for each receipt between the keys start and end, until it has consumed the value.
+func (r *Restorer) scanReceipts(start, end []byte, readEntry func(*wire.Reader), done func(error)) {
+	request := txn.ScanRequest{Start: start, End: end, Limit: flow.MaxScanRows, IncludeFences: true}
 	r.Coordinator.Scan(request, func(result txn.ReadResult) {
 		if result.Err != nil {
-			done(nil, apierror.ConvertError(result.Err))
+			done(apierror.ConvertError(result.Err))
 			return
 		}
 		for _, row := range result.Rows {
 			reader := wire.NewReader(row.Value)
 			for reader.Len() > 0 {
-				runs = append(runs, readRowRun(&reader))
+				readEntry(&reader)
 			}
 			if reader.Err() != nil {
-				done(nil, apierror.NewCorruptionError("restore receipt", fmt.Sprintf("%x", row.Key)))
+				done(apierror.NewCorruptionError("restore receipt", fmt.Sprintf("%x", row.Key)))
 				return
 			}
 		}
 		if result.Resume == nil {
-			done(runs, nil)
+			done(nil)
 			return
 		}
-		r.readReceipts(slices.Clone(result.Resume), runs, done)
+		r.scanReceipts(slices.Clone(result.Resume), end, readEntry, done)
 	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/jorvik-market/jorvik/internal/base/wire"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/kv/txn"
 	"github.com/jorvik-market/jorvik/internal/orders/query"
@@ -43,7 +44,8 @@ func TestReceiptsOfShuffledRowsAreCompleteOnlyWithTheLastCall(t *testing.T) {
 		}
 		service := Restorer{Tracker: &Tracker{Coordinator: &receiptCoordinator{receipts: receipts}}}
 		var received []rowRun
-		service.readReceipts(receiptKeyStart, nil, func(runs []rowRun, _ error) { received = runs })
+		addRun := func(reader *wire.Reader) { received = append(received, readRowRun(reader)) }
+		service.scanReceipts(receiptKeyStart, receiptKeyEnd, addRun, func(err error) { require.NoError(t, err) })
 		require.Equal(t, index == rowCount-1, checkRuns(received, nil) == nil)
 	}
 }

@@ -15,6 +15,8 @@ import (
 	"github.com/jorvik-market/jorvik/internal/orders/schema"
 )
 
+var errNotEmpty = status.Error(codes.FailedPrecondition, "the cluster has received writes; restore needs an empty cluster")
+
 // Restore implements AdminService.Restore.
 func (r *Restorer) Restore(request *jorvikv1.RestoreRequest, done func(*jorvikv1.RestoreResponse, error)) {
 	snapshotTS := keyspace.Timestamp(request.SnapshotTs)
@@ -40,7 +42,7 @@ func (r *Restorer) Restore(request *jorvikv1.RestoreRequest, done func(*jorvikv1
 			return
 		}
 		if len(runs) == 0 && !request.Finish {
-			r.checkRestoring(respond)
+			r.CheckRestoring(respond)
 			return
 		}
 		r.writeRows(rows, runs, snapshotTS, func(err error) {
@@ -77,9 +79,9 @@ func (r *Restorer) finishIfComplete(snapshotTS keyspace.Timestamp, rowCount *uin
 	})
 }
 
-// checkRestoring keeps a repeated restore from reporting success on a cluster
+// CheckRestoring keeps a repeated restore from reporting success on a cluster
 // that may have changed since the first.
-func (r *Restorer) checkRestoring(done func(error)) {
+func (r *Restorer) CheckRestoring(done func(error)) {
 	r.GetClusterState(func(state ClusterState, err error) {
 		if state.Phase == PhaseOpen {
 			err = status.Error(
@@ -108,7 +110,7 @@ func (r *Restorer) claimCluster(snapshotTS keyspace.Timestamp, done func(error))
 				),
 			)
 		case result.Status == kv.StatusFenced:
-			done(status.Error(codes.FailedPrecondition, "the cluster has received writes; restore needs an empty cluster"))
+			done(errNotEmpty)
 		default:
 			done(apierror.ConvertFailure(result))
 		}

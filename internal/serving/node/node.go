@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/jorvik-market/jorvik/internal/backup/continuous"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/loop"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
@@ -55,6 +56,8 @@ type Config struct {
 	// If GetExpiry is set, Engine must have the corresponding mvcc.NewCellExpiryFunc, and NewExpirer is required.
 	GetExpiry  kv.ExpiryFunc
 	NewExpirer func(*txn.Coordinator, *meta.Client) Expirer
+	// Backups, unless nil, lets the node take part in continuous backups. Engine should then have mvcc.GetChangeTime.
+	Backups *continuous.Settings
 	// AbandonRate is txn.Config.AbandonRate, for the recoveries of fast attempts.
 	AbandonRate float64
 	// TuneHost, if not nil, may change the host's limits and timings.
@@ -81,6 +84,8 @@ type Node struct {
 	oracle      *tso.Client
 	coordinator *txn.Coordinator
 	expirer     Expirer
+	shards      *shard.Service
+	backups     *continuous.Service
 	metaServer  *meta.Server
 	host        *replica.Host
 }
@@ -136,10 +141,12 @@ func (n *Node) start(config *Config) error {
 	if config.Meta.CloseFastAttempts == nil {
 		config.Meta.CloseFastAttempts = n.coordinator.CloseFastAttempts
 	}
+	n.shards = n.newShardService(config)
 	n.metaServer = meta.NewServer(meta.ServerConfig{
 		Config: config.Meta, Runtime: config.Runtime, Network: n.monitor, Logger: config.Logger, Client: n.metaClient,
 		NodeID: n.id, Zone: config.Zone, ClusterIdentity: loaded.ClusterIdentity, ClusterID: config.ClusterID,
 		CollectGarbage: n.coordinator.CollectGarbage, OnFatal: config.OnFatal, Monitor: n.monitor,
+		Backups: n.startBackupService(config),
 		SaveIdentity: func(cluster meta.ClusterIdentity) error {
 			loaded.Address, loaded.ClusterIdentity = config.Network.LocalAddress(), cluster
 			if err := saveIdentity(config.FS, config.Directory, loaded); err != nil {
@@ -163,13 +170,27 @@ func (n *Node) start(config *Config) error {
 	return nil
 }
 
-func (n *Node) newHostConfig(config *Config) replica.Config {
-	memory := PlanMemory(config.MemoryBudget)
-	shards := shard.NewService(shard.Config{
+func (n *Node) newShardService(config *Config) *shard.Service {
+	return shard.NewService(shard.Config{
 		Runtime: config.Runtime, Network: n.monitor, Resolver: n.coordinator, Oracle: n.oracle,
-		GetResidency: config.GetResidency, ResidentBudget: cmp.Or(config.ResidentBudget, resident.NewBudget(memory.ResidentBytes)), Loop: n.loop,
+		GetResidency: config.GetResidency, ResidentBudget: cmp.Or(config.ResidentBudget, resident.NewBudget(PlanMemory(config.MemoryBudget).ResidentBytes)), Loop: n.loop,
 		GetExpiry: config.GetExpiry, OnPendingExpiry: func(keys keyspace.Range, isPending bool) { n.expirer.SetPending(keys, isPending) },
 	})
+}
+
+func (n *Node) startBackupService(config *Config) meta.BackupService {
+	if config.Backups == nil {
+		return nil
+	}
+	n.backups = continuous.NewService(continuous.Config{
+		Settings: *config.Backups, Runtime: config.Runtime, Logger: config.Logger, Coordinator: n.coordinator,
+		Metadata: n.metaClient, Shards: n.shards, FS: config.FS, Directory: config.Directory, MemoryBudget: config.MemoryBudget,
+	})
+	return n.backups
+}
+
+func (n *Node) newHostConfig(config *Config) replica.Config {
+	memory := PlanMemory(config.MemoryBudget)
 	hostConfig := replica.Config{
 		Runtime: config.Runtime, Network: config.Network, Logger: config.Logger, NodeID: n.id,
 		FS: config.FS, Engine: config.Engine, Directory: config.FS.PathJoin(config.Directory, hostDirectory),
@@ -177,7 +198,7 @@ func (n *Node) newHostConfig(config *Config) replica.Config {
 		Log: limitLogSize(memory.Log, config.FS, config.Directory), WatchPeers: n.monitor.Watch, HasJoined: n.metaServer.HasJoined,
 		FetchCommitRecords: n.metaClient.FetchCommitRecords,
 		OpenMachine: func(group replica.Group, state []byte, view storage.View) (replica.StateMachine, error) {
-			openMachine := shards.OpenMachine
+			openMachine := n.shards.OpenMachine
 			if group.Descriptor().ID == keyspace.MetaShardID {
 				openMachine = n.metaServer.OpenMachine
 			}
@@ -239,6 +260,9 @@ func (n *Node) Close(done func()) {
 func (n *Node) closeClients() {
 	if n.expirer != nil {
 		n.expirer.Close()
+	}
+	if n.backups != nil {
+		n.backups.Close()
 	}
 	n.coordinator.Close()
 	n.oracle.Close()

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jorvik-market/jorvik/internal/backup/continuous"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/loop"
 	"github.com/jorvik-market/jorvik/internal/base/metrics"
@@ -123,7 +124,7 @@ func Run(ctx context.Context, config Config) error {
 	})
 
 	running, err := node.Open(node.Config{
-		FastLayout: rules.FastLayout, AbandonRate: config.AbandonRate,
+		FastLayout: rules.FastLayout, AbandonRate: config.AbandonRate, Backups: &continuous.Settings{},
 		GetExpiry: schema.GetExpiry, GetResidency: schema.GetResidency, ResidentBudget: residentBudget,
 		NewExpirer: func(coordinator *txn.Coordinator, metadata *meta.Client) node.Expirer {
 			return expiry.NewExpirer(runtime, config.Logger, coordinator, metadata, 0)

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/jorvik-market/jorvik/client"
+	"github.com/jorvik-market/jorvik/internal/backup/objectstore"
 	"github.com/jorvik-market/jorvik/internal/tools/backupfile"
 )
 
@@ -18,14 +19,22 @@ func newBackupCommand() *cobra.Command {
 	var canOverwrite bool
 	cmd := newScanCommand(&cobra.Command{
 		Use:   "backup FILE",
-		Short: "Write one snapshot of the cluster to a file",
+		Short: "Write one snapshot to a file, or back up continuously",
 		Long: `Write one snapshot of the cluster to FILE, including the outcomes of rejected and aborted
 orders. It is safe during a sale. FILE appears only when the backup is complete.
 
-A FILE of "-" is standard output, and the summary then goes to standard error.`,
+A FILE of "-" is standard output, and the summary then goes to standard error.
+The subcommands control a continuous backup, which can restore any time. For a FILE with
+the name of one, write ./NAME.`,
 		Example: `  jorvik backup sale.backup
-  jorvik backup - | zstd > sale.backup.zst`,
-		Args: cobra.ExactArgs(1),
+  jorvik backup - | zstd > sale.backup.zst
+  jorvik backup start s3://bucket/prefix`,
+		Args: cobra.MatchAll(cobra.ExactArgs(1), func(_ *cobra.Command, args []string) error {
+			if objectstore.IsURL(args[0]) {
+				return newUsageError("FILE is a URL; a continuous backup begins with `jorvik backup start URL`")
+			}
+			return nil
+		}),
 	}, func(cmd *cobra.Command, store *client.Client, flags *clientFlags) error {
 		var summary backupfile.Summary
 		save := func(destination io.Writer) (err error) {
@@ -47,6 +56,7 @@ A FILE of "-" is standard output, and the summary then goes to standard error.`,
 		return writeBackupSummary(cmd, flags, "wrote", summary)
 	})
 	cmd.Flags().BoolVar(&canOverwrite, "overwrite", false, "replace FILE if it exists")
+	cmd.AddCommand(newBackupStartCommand(), newBackupStatusCommand(), newBackupStopCommand(), newBackupPruneCommand())
 	return cmd
 }
 

@@ -7,28 +7,40 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/jorvik-market/jorvik/internal/backup/objectstore"
 	"github.com/jorvik-market/jorvik/internal/tools/backupfile"
 )
 
 func newRestoreCommand() *cobra.Command {
 	var isDryRun bool
 	cmd := &cobra.Command{
-		Use:   "restore FILE",
+		Use:   "restore {FILE | URL}",
 		Short: "Load a backup into an empty cluster",
 		Long: `Verify the backup in FILE, then load it into an empty cluster of any size. Create that cluster with
 'jorvik init --for-restore', so that no write can arrive first. The cluster refuses other calls
 until the command has succeeded. An interrupted restore is resumed by repeating it.
 Restored holds do not expire until 'jorvik expiry resume'.
 
-A FILE of "-" is standard input. A pipe is verified while it is loaded.`,
+A FILE of "-" is standard input. A pipe is verified while it is loaded.
+
+A URL names a continuous backup, which the servers read themselves. They verify each object, and open the
+cluster only if all are intact.`,
 		Example: `  jorvik restore sale.backup --dry-run
   jorvik restore sale.backup --address 127.0.0.1:7500
-  zstd -dc sale.backup.zst | jorvik restore - --address 127.0.0.1:7500`,
+  zstd -dc sale.backup.zst | jorvik restore - --address 127.0.0.1:7500
+  jorvik restore s3://bucket/prefix --until 2027-01-10T09:30:00Z --identity key.txt`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := addClientFlags(cmd)
-	cmd.Flags().BoolVar(&isDryRun, "dry-run", false, "only verify FILE; needs no cluster")
+	cmd.Flags().BoolVar(&isDryRun, "dry-run", false, "only verify the backup; needs no cluster")
+	urlFlags := addRestoreURLFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if objectstore.IsURL(args[0]) {
+			return restoreURL(cmd, flags, urlFlags, args[0], isDryRun)
+		}
+		if *urlFlags != (restoreURLFlags{}) {
+			return newUsageError("--until and --identity need the URL of a continuous backup; a file holds one snapshot")
+		}
 		input, name := cmd.InOrStdin(), "standard input"
 		if args[0] != "-" {
 			file, err := os.Open(args[0])
@@ -89,9 +101,13 @@ func restoreBackup(cmd *cobra.Command, flags *clientFlags, input io.Reader) erro
 	if err != nil {
 		return err
 	}
-	if summary.SuspendedHoldCount > 0 {
-		defer fmt.Fprintf(cmd.ErrOrStderr(), "%d restored holds do not expire, and can be captured after their expires_at. "+
-			"Capture those that were paid after the backup, then run `jorvik expiry resume`.\n", summary.SuspendedHoldCount)
-	}
+	defer writeSuspensionNotice(cmd, summary.SuspendedHoldCount)
 	return writeBackupSummary(cmd, flags, "restored", summary)
+}
+
+func writeSuspensionNotice(cmd *cobra.Command, holdCount int64) {
+	if holdCount > 0 {
+		fmt.Fprintf(cmd.ErrOrStderr(), "%d restored holds do not expire, and can be captured after their expires_at. "+
+			"Capture those that were paid after the backup, then run `jorvik expiry resume`.\n", holdCount)
+	}
 }

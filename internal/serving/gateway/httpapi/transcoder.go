@@ -30,6 +30,9 @@ var _ = runtime.NewServeMux(runtime.SetQueryParameterParser(strictQueryParser{})
 // outcomesPath is the route whose only field is in the path, so that its generated handler never calls the query parser.
 const outcomesPath = "/v1/outcomes/"
 
+// continuousBackupPath is the route without any field, whose generated handler does not call it either.
+const continuousBackupPath = "/v1/continuousBackup"
+
 // watchItemsPath is the only route with a repeated field in its query string.
 const watchItemsPath = "/v1/items:watch"
 
@@ -61,7 +64,7 @@ func (s *Server) newTranscoder() http.Handler {
 				status.Newf(codes.InvalidArgument, "the body has %d bytes; the maximum is %d", r.ContentLength, jorvikv1.MaxMessageSize))
 		case r.Method == http.MethodPost && r.URL.RawQuery != "":
 			writeError(w, http.StatusBadRequest, status.New(codes.InvalidArgument, "a POST takes its fields in the body, not in the query string"))
-		case strings.HasPrefix(r.URL.Path, outcomesPath) && r.URL.RawQuery != "":
+		case (strings.HasPrefix(r.URL.Path, outcomesPath) || r.URL.Path == continuousBackupPath) && r.URL.RawQuery != "":
 			writeError(w, http.StatusBadRequest, status.Newf(codes.InvalidArgument, "unknown query parameters %q; GetOutcome takes none", r.URL.RawQuery))
 		default:
 			s.serveCall(w, r, mux)

@@ -1,0 +1,107 @@
+package continuous
+
+import (
+	"encoding/json"
+	"fmt"
+	"time"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/backup/archive"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/cluster/meta"
+)
+
+// maxLayoutAge is how long the ranges of a job share one list of shards and servers.
+const maxLayoutAge = 500 * time.Millisecond
+
+// record is what the metadata group replicates. It holds no secret.
+type record struct {
+	destination
+	IsRunning bool
+	StartedAt time.Time
+	// Every timestamp from RecoverableFromTS to RecoverableUntilTS can be restored. They may be an earlier chain's.
+	RecoverableFromTS, RecoverableUntilTS keyspace.Timestamp
+	Chain                                 chain
+}
+
+type destination struct {
+	URL       string
+	BackupID  archive.ID
+	Recipient string `json:",omitzero"`
+}
+
+// coordinator is one leadership of the metadata group.
+type coordinator struct {
+	scope
+	service *Service
+	record  record
+	save    func(record json.RawMessage, done func())
+
+	// isControlling is set during a start or a stop.
+	isControlling bool
+	// rounds is nil unless the backup runs.
+	rounds *rounds
+	// restoreJob is the last restore, or nil.
+	restoreJob *restoreJob
+
+	layout        *meta.Status
+	layoutTime    time.Duration
+	layoutWaiters []func(*meta.Status)
+}
+
+func startCoordinator(service *Service, encoded json.RawMessage, save func(json.RawMessage, func())) *coordinator {
+	c := &coordinator{scope: service.derive(), service: service, save: save}
+	if encoded != nil {
+		if err := json.Unmarshal(encoded, &c.record); err != nil {
+			panic(fmt.Sprintf("continuous: the replicated record %q: %v", encoded, err))
+		}
+	}
+	if c.record.IsRunning {
+		c.rounds = startRounds(c)
+	}
+	return c
+}
+
+func (c *coordinator) handleCall(request call, respond func(json.RawMessage)) {
+	switch done := newResponder[jorvikv1.ContinuousBackup](respond); {
+	case request.Restore != nil:
+		c.pollRestore(request.Restore, newResponder[jorvikv1.RestoreContinuousBackupResponse](respond))
+	case request.Start == nil && !request.IsStop:
+		done(c.getStatus(), nil)
+	case c.isControlling: // The caller repeats its request.
+	case request.IsStop:
+		c.stopBackup(done)
+	default:
+		c.startBackup(request.Start, done)
+	}
+}
+
+func (c *coordinator) saveRecord(within scope, done func()) {
+	c.save(encodeJSON(c.record), func() { within.post(done) })
+}
+
+// getLayout calls done with a recent list of shards and servers.
+func (c *coordinator) getLayout(within scope, done func(*meta.Status)) {
+	if c.layout != nil && c.service.Runtime.Now()-c.layoutTime < maxLayoutAge {
+		done(c.layout)
+		return
+	}
+	waiter := func(layout *meta.Status) { within.post(func() { done(layout) }) }
+	if c.layoutWaiters = append(c.layoutWaiters, waiter); len(c.layoutWaiters) == 1 {
+		c.fetchLayout()
+	}
+}
+
+func (c *coordinator) fetchLayout() {
+	c.service.Metadata.GetStatus(bindResult(c.scope, func(layout meta.Status, err error) {
+		if err != nil {
+			c.retry(0, c.fetchLayout)
+			return
+		}
+		c.layout, c.layoutTime = &layout, c.service.Runtime.Now()
+		for _, waiter := range c.layoutWaiters {
+			waiter(c.layout)
+		}
+		c.layoutWaiters = nil
+	}))
+}

@@ -1,0 +1,17 @@
+// Package continuous runs continuous backups and their restores on the servers. journal/continuous-backup.md
+// has the design.
+//
+// The metadata leader's server is the coordinator. It divides a job into ranges of keys, and sends each as a
+// task to a server, which reads or writes the objects itself. A task has no effect that a repeat could spoil.
+//
+//	client.go        the gateway's side of the API's calls
+//	coordinator.go   one leadership, and the record that it replicates
+//	control.go       start, status and stop
+//	rounds.go        the chain of windows, and when a base is due
+//	window_job.go    one window: seal each range, capture it, write the manifest
+//	restore_job.go   one restore: plan, claim, dispatch, open
+//	tasks.go         the tasks' messages, queues and polls
+//	capture_task.go, restore_task.go
+//
+// Everything of a Service runs on its loop. Only reads of a replica and of the object store leave it.
+package continuous

@@ -1,0 +1,149 @@
+package continuous
+
+import (
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/backup/archive"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/orders/restore"
+)
+
+const (
+	// A server answers a poll when the task ends, or else after pollDuration. It has failed after pollTimeout.
+	pollDuration = 500 * time.Millisecond
+	pollTimeout  = 1500 * time.Millisecond
+	// A server cancels and forgets a task that has not been polled for taskIdleTimeout.
+	taskIdleTimeout = 5 * time.Second
+)
+
+type taskID uint64
+
+// taskKind selects a queue, so that a base delays no window of changes.
+type taskKind int
+
+const (
+	kindChanges taskKind = iota
+	kindBase
+	kindRestore
+	kindCount
+)
+
+// maxRunningCounts bounds the tasks of each kind on one server, and with them its memory.
+var maxRunningCounts = [kindCount]int{kindChanges: 4, kindBase: 2, kindRestore: 4}
+
+// task asks a server to capture Window, or to restore the snapshot at its UntilTS. Each poll repeats it.
+type task struct {
+	ID          taskID
+	Destination destination
+	Keys        keyspace.Range
+	Window      archive.Window
+	IsRestore   bool   `json:",omitzero"`
+	Identity    string `json:",omitzero"`
+}
+
+func (t *task) getKind() taskKind {
+	switch {
+	case t.IsRestore:
+		return kindRestore
+	case t.Window.IsBase():
+		return kindBase
+	}
+	return kindChanges
+}
+
+// taskResult is nil in the answer for an unfinished task. Keys is the part of the task's range, from its start, that is done.
+type taskResult struct {
+	restore.RangeReceipt
+	Objects []archive.Object `json:",omitzero"`
+}
+
+// runTask has the server at address run sent, and waits for its end. The error names the server.
+func (s *Service) runTask(within scope, address keyspace.Address, sent task, done func(*taskResult, error)) {
+	sent.ID = taskID(s.Runtime.Uint64())
+	encoded := encodeJSON(sent)
+	var poll func()
+	poll = func() {
+		s.Metadata.SendBackupTask(address, encoded, pollTimeout, bindResult(within, newReceiver(func(result *taskResult, err error) {
+			switch {
+			case err != nil:
+				done(nil, prefixError("server "+address, err))
+			case result == nil:
+				poll()
+			default:
+				done(result, nil)
+			}
+		})))
+	}
+	poll()
+}
+
+// taskTable holds the tasks that a server has received.
+type taskTable struct {
+	tasks         map[taskID]*hostedTask
+	queues        [kindCount][]*hostedTask
+	runningCounts [kindCount]int
+	// sharedPlan is that of the running restore tasks, or nil.
+	sharedPlan *sharedPlan
+}
+
+// hostedTask is a task on the server that runs it.
+type hostedTask struct {
+	task
+	longPoll[taskResult]
+	// lifetime interrupts the task's requests. Its callbacks still run, so that it releases what it holds.
+	lifetime scope
+	result   *taskResult
+	err      error
+}
+
+func (s *Service) pollTask(request task, respond func(*taskResult, error)) {
+	t := s.tasks[request.ID]
+	if t == nil {
+		t = &hostedTask{task: request, lifetime: s.derive()}
+		s.tasks[t.ID] = t
+		s.queues[t.getKind()] = append(s.queues[t.getKind()], t)
+		defer s.startQueuedTasks(t.getKind())
+	}
+	t.restartIdleTimer(s.scope, taskIdleTimeout, func() {
+		t.lifetime.cancel()
+		delete(s.tasks, t.ID)
+	})
+	if t.result != nil || t.err != nil {
+		respond(t.result, t.err)
+		return
+	}
+	t.hold(s.scope, respond, func() { t.answer(nil, nil) })
+}
+
+func (s *Service) startQueuedTasks(kind taskKind) {
+	for queue := &s.queues[kind]; len(*queue) > 0 && s.runningCounts[kind] < maxRunningCounts[kind]; {
+		t := (*queue)[0]
+		if (*queue)[0], *queue = nil, (*queue)[1:]; t.lifetime.ctx.Err() == nil {
+			s.runningCounts[kind]++
+			s.post(func() { s.startTask(t) })
+		}
+	}
+	if s.runningCounts[kindRestore] == 0 && len(s.queues[kindRestore]) == 0 && kind == kindRestore {
+		s.after(taskIdleTimeout, s.releaseIdlePlan)
+	}
+}
+
+func (s *Service) startTask(t *hostedTask) {
+	finish := func(result *taskResult, err error) {
+		if t.result, t.err = result, err; err != nil {
+			t.result = nil
+			s.discardStore()
+		}
+		t.answer(t.result, t.err)
+		s.runningCounts[t.getKind()]--
+		s.startQueuedTasks(t.getKind())
+	}
+	switch store, err := s.getStore(t.Destination.URL); {
+	case err != nil:
+		finish(nil, err)
+	case t.IsRestore:
+		startRestoreTask(s, t, store, finish)
+	default:
+		startCaptureTask(s, t, store, finish)
+	}
+}
