@@ -43,6 +43,19 @@ func newBlockEncoder(templates *templateSet) *blockEncoder {
 	return encoder
 }
 
+// copyPadded is copy, except that it may overwrite the rest of target. Sizes vary at random, and this has no branch on a short one.
+func copyPadded(target, source []byte) {
+	const paddedSize = 64
+	if len(source) <= paddedSize && cap(source) >= paddedSize && len(target) >= paddedSize {
+		// The compiler calls memmove for a larger array.
+		to, from := (*[paddedSize]byte)(target), (*[paddedSize]byte)(source[:paddedSize])
+		*(*[16]byte)(to[:]), *(*[16]byte)(to[16:]) = [16]byte(from[:]), [16]byte(from[16:])
+		*(*[16]byte)(to[32:]), *(*[16]byte)(to[48:]) = [16]byte(from[32:]), [16]byte(from[48:])
+	} else {
+		copy(target, source)
+	}
+}
+
 // buildRecord is appendRecord. The result is in e.record if it fits.
 func (e *blockEncoder) buildRecord(cell *Cell, sharedSize int) []byte {
 	const headerSize, maxShortSize = wordSize + 2, 127
@@ -53,8 +66,8 @@ func (e *blockEncoder) buildRecord(cell *Cell, sharedSize int) []byte {
 	}
 	binary.LittleEndian.PutUint64(e.record[:], cell.Version)
 	e.record[wordSize], e.record[wordSize+1] = byte(sharedSize), byte(len(suffix))
-	copy(e.record[headerSize:], suffix)
-	copy(e.record[headerSize+len(suffix):], cell.Value)
+	copyPadded(e.record[headerSize:], suffix)
+	copyPadded(e.record[headerSize+len(suffix):], cell.Value)
 	return e.record[:size]
 }
 

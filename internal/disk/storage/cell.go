@@ -54,14 +54,19 @@ func (c *orderChecker) checkCell(cell *Cell) error {
 	position := keyspace.GetPosition(cell.Key)
 	c.sharedSize, c.isNewKey = 0, true
 	if position <= c.position && c.previous.Key != nil {
-		if compareCells(c.previous, *cell) >= 0 {
+		commonSize := countCommonPrefix(c.previous.Key, cell.Key)
+		order := bytes.Compare(c.previous.Key[commonSize:], cell.Key[commonSize:])
+		if order > 0 || order == 0 && c.previous.Version <= cell.Version {
 			return fmt.Errorf("cell %x version %d does not sort after cell %x version %d",
 				cell.Key, cell.Version, c.previous.Key, c.previous.Version)
 		}
-		commonSize := countCommonPrefix(c.previous.Key, cell.Key)
 		c.sharedSize, c.isNewKey = commonSize-keyspace.PrefixSize, commonSize < len(cell.Key)
 	}
-	c.previous.Key, c.previous.Version, c.position = append(c.previous.Key[:0], cell.Key...), cell.Version, position
+	if cap(c.previous.Key) < len(cell.Key) {
+		c.previous.Key = make([]byte, max(2*len(cell.Key), 64))
+	}
+	copyPadded(c.previous.Key[:cap(c.previous.Key)], cell.Key)
+	c.previous.Key, c.previous.Version, c.position = c.previous.Key[:len(cell.Key)], cell.Version, position
 	return nil
 }
 

@@ -191,7 +191,9 @@ func (l *keyLevel) insertEntries(added *entryList) keyLevel {
 		}
 		if source, target := former[copiedEnd:index], words[copiedEnd+addedCount:]; len(source) <= wordPadding {
 			// The next entries and the sources overwrite the excess.
-			*(*[wordPadding]uint32)(target[:wordPadding]) = [wordPadding]uint32(source[:wordPadding])
+			to, from := (*[wordPadding]uint32)(target[:wordPadding]), (*[wordPadding]uint32)(source[:wordPadding])
+			*(*[4]uint32)(to[:]), *(*[4]uint32)(to[4:]) = [4]uint32(from[:]), [4]uint32(from[4:])
+			*(*[4]uint32)(to[8:]), *(*[4]uint32)(to[12:]) = [4]uint32(from[8:]), [4]uint32(from[12:])
 		} else {
 			copy(target, source)
 		}

@@ -46,11 +46,33 @@ func getFenceVersion(timestamp keyspace.Timestamp) uint64 {
 }
 
 // getCellKind returns zero, which is no kind, for an empty value.
-func getCellKind(cell storage.Cell) byte {
-	if len(cell.Value) == 0 {
+func getCellKind(cell storage.Cell) byte { return getValueKind(cell.Value) }
+
+// getValueKind is getCellKind for inner loops: the compiler keeps no storage.Cell in registers.
+func getValueKind(value []byte) byte {
+	if len(value) == 0 {
 		return 0
 	}
-	return cell.Value[0] &^ cellHasGate
+	return value[0] &^ cellHasGate
+}
+
+// skipVarint returns what follows the first varint of data, or nothing if that is truncated.
+func skipVarint(data []byte) []byte {
+	for index, value := range data {
+		if value < 0x80 {
+			return data[index+1:]
+		}
+	}
+	return nil
+}
+
+// splitCounter returns a counter cell's max_commit_ts and what follows it, or zeros if the cell is truncated.
+func splitCounter(value []byte) (maxCommitTS keyspace.Timestamp, rest []byte) {
+	const timestampSize = 8
+	if rest = skipVarint(value[1:]); len(rest) < timestampSize {
+		return 0, nil
+	}
+	return keyspace.Timestamp(binary.LittleEndian.Uint64(rest)), rest[timestampSize:]
 }
 
 func newMalformedCellError(cell storage.Cell) error {
@@ -147,7 +169,15 @@ func (c counterState) readDelta(reader *wire.Reader) delta {
 }
 
 // appendDeltasOf appends the deltas in the value of an older cell of the counter.
-func (c counterState) appendDeltasOf(buffer, olderValue []byte) []byte {
+func (c *counterState) appendDeltasOf(buffer, olderValue []byte) []byte {
+	// Most cells are one plain delta at their max_commit_ts, whose amount needs no decoding.
+	if commitTS, rest := splitCounter(olderValue); c.gate == nil && len(rest) > 1 && rest[0] == 0 && len(skipVarint(rest[1:])) == 0 {
+		buffer = binary.AppendUvarint(buffer, uint64(c.maxCommitTS-commitTS)<<1)
+		for _, amountByte := range rest[1:] {
+			buffer = append(buffer, amountByte)
+		}
+		return buffer
+	}
 	older, deltas := decodeCounter(olderValue)
 	for deltas.Len() > 0 {
 		buffer = c.appendDelta(buffer, older.readDelta(&deltas))

@@ -35,10 +35,10 @@ func (e *Evaluator) getFenceTime(ownStartTS keyspace.Timestamp) keyspace.Timesta
 func GetChangeTime(cell storage.Cell) uint64 { return getChangeTime(cell.Version, cell.Value) }
 
 func getChangeTime(version uint64, value []byte) uint64 {
-	switch getCellKind(storage.Cell{Value: value}) {
+	switch getValueKind(value) {
 	case cellCounter:
-		state, _ := decodeCounter(value)
-		return uint64(state.maxCommitTS)
+		maxCommitTS, _ := splitCounter(value)
+		return uint64(maxCommitTS)
 	case cellFence:
 		if version == undatedFenceVersion {
 			return 0

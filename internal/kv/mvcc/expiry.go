@@ -57,20 +57,20 @@ func (e *Evaluator) SetExpiryCursor(cursor keyspace.Timestamp) {
 // NewCellExpiryFunc returns the storage.Config.GetExpiry that corresponds to getExpiry.
 func NewCellExpiryFunc(getExpiry kv.ExpiryFunc) storage.ExpiryFunc {
 	return func(cell storage.Cell) uint64 {
-		expiry, _ := getCellExpiry(getExpiry, cell)
+		expiry, _ := getFieldsExpiry(getExpiry, cell.Key, cell.Version, cell.Value)
 		return uint64(expiry)
 	}
 }
 
 func getCellExpiry(getExpiry kv.ExpiryFunc, cell storage.Cell) (expiry keyspace.Timestamp, isPending bool) {
-	if getExpiry == nil || getCellKind(cell) != cellVersion {
+	return getFieldsExpiry(getExpiry, cell.Key, cell.Version, cell.Value)
+}
+
+func getFieldsExpiry(getExpiry kv.ExpiryFunc, key []byte, version uint64, value []byte) (expiry keyspace.Timestamp, isPending bool) {
+	if getExpiry == nil || getValueKind(value) != cellVersion {
 		return 0, false
 	}
-	_, value, err := decodeVersion(cell)
-	if err != nil {
-		return 0, false
-	}
-	return getExpiry(cell.Key, value, keyspace.Timestamp(cell.Version))
+	return getExpiry(key, skipVarint(value[1:]), keyspace.Timestamp(version))
 }
 
 // isOutsideWindow reports whether a scan by expiry leaves out cell, and with it every version of its key.

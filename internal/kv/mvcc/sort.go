@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"unsafe"
 
 	"github.com/jorvik-market/jorvik/internal/base/prefetch"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
@@ -13,6 +14,9 @@ import (
 // maxUndividedCounterSize bounds the deltas that a read of a counter's latest value also reads.
 const maxUndividedCounterSize = 1 << 10
 
+// prefetchDistance is the number of records whose cache misses overlap.
+const prefetchDistance = 24
+
 // cellSorter turns the records of one checkpoint into cells.
 type cellSorter struct {
 	records
@@ -20,7 +24,7 @@ type cellSorter struct {
 	// hasSpareIndex is set, and a counter with many deltas stores them there.
 	index         uint64
 	hasSpareIndex bool
-	// prefetchSize is the mean size of a record.
+	// prefetchSize is a little above the mean size of a record.
 	prefetchSize int
 
 	scratch []byte
@@ -29,64 +33,80 @@ type cellSorter struct {
 // sortCells returns the records in the store's order, with each counter's records
 // merged, for the checkpoint at index.
 func (b *writeBuffer) sortCells(index uint64) storage.Cells {
-	prefetchSize := max(b.size/max(len(b.locators), 1)-recordOverhead, 1)
-	return (&cellSorter{records: b.records, index: index, hasSpareIndex: b.entryCount > 1, prefetchSize: prefetchSize}).generateCells
+	prefetchSize := max(b.size/max(len(b.locators), 1)-recordOverhead, 1) * 9 / 8
+	return (&cellSorter{records: b.records, index: index, hasSpareIndex: b.entryCount > 1, prefetchSize: min(prefetchSize, prefetch.MaxBytes)}).generateCells
 }
 
 func (s *cellSorter) generateCells(yield func(storage.Cell) bool) {
 	sorter := locatorSorterPool.Get().(*locatorSorter)
 	defer locatorSorterPool.Put(sorter)
 	sorted := sorter.sortLocators(s.locators)
-	for len(sorted) > 0 {
-		s.prefetchRecord(sorted, prefetch.GroupSize)
-		// The comparisons overlap the cache misses of a counter's many records.
-		end, count, order := 1, 1, 0
-		for ; end < len(sorted) && sorted[end].getSortKey() == sorted[0].getSortKey(); end++ {
-			s.prefetchRecord(sorted, end+prefetch.GroupSize)
-			if order == 0 {
-				if order = s.compareRecords(sorted[0], sorted[end]); order == 0 {
-					count++
-				}
-			}
+	for start, prefetchedEnd := 0, 0; start < len(sorted); {
+		end := start + 1
+		for end < len(sorted) && sorted[end].getSortKey() == sorted[start].getSortKey() {
+			end++
 		}
-		if !s.yieldGroup(sorted[:end], count, order, yield) {
+		// A larger group prefetches its own records.
+		prefetchedEnd = max(prefetchedEnd, end-prefetchDistance)
+		for ; prefetchedEnd < min(end+prefetchDistance, len(sorted)); prefetchedEnd++ {
+			s.prefetchRecord(sorted[prefetchedEnd])
+		}
+		if !s.yieldGroup(sorted[start:end], yield) {
 			return
 		}
-		sorted = sorted[end:]
+		start = end
 	}
 }
 
-func (s *cellSorter) prefetchRecord(locators []locator, index int) {
-	if index < len(locators) {
-		record := s.getRecord(locators[index])
-		prefetch.Bytes(record[:min(len(record), s.prefetchSize)])
-	}
+func (s *cellSorter) prefetchRecord(location locator) {
+	chunk := s.chunks[location>>chunkBits%maxChunkCount]
+	prefetch.Range(uintptr(unsafe.Pointer(unsafe.SliceData(chunk)))+uintptr(location%(1<<chunkBits)), s.prefetchSize)
 }
 
-// yieldGroup sorts and yields records that share a sort key and are in the order of their
-// arrival. The first count are equal, and order is how they compare with the next, or zero.
-func (s *cellSorter) yieldGroup(group []locator, count, order int, yield func(storage.Cell) bool) bool {
-	// Most groups are one record, the deltas of one counter, or a balance and a hold.
-	if order > 0 && len(group) == 2 {
-		group[0], group[1] = group[1], group[0]
-	} else if order != 0 && len(group) > 2 {
-		slices.SortStableFunc(group, s.compareRecords)
-		count = s.countEqualRecords(group)
+// yieldGroup sorts and yields records that share a sort key and are in the order of their arrival.
+func (s *cellSorter) yieldGroup(group []locator, yield func(storage.Cell) bool) bool {
+	// Most groups are one record, a balance and a hold, or the deltas of one counter.
+	switch len(group) {
+	case 1:
+		return s.yieldRecord(group[0], yield)
+	case 2:
+		if order := s.compareRecords(group[0], group[1]); order != 0 {
+			first := min(max(order, 0), 1)
+			return s.yieldRecord(group[first], yield) && s.yieldRecord(group[1-first], yield)
+		}
 	}
-	for {
+	if key, value, isJoined := s.joinRecords(group); isJoined {
+		return s.yieldCounter(key, value, yield)
+	}
+	slices.SortStableFunc(group, s.compareRecords)
+	for len(group) > 0 {
 		// Equal records are a counter's, or a version that was committed twice.
-		if key, version, value := s.getFields(group[count-1]); getCellKind(storage.Cell{Value: value}) != cellCounter {
-			if !yield(storage.Cell{Key: key, Version: version, Value: value}) {
+		count := s.countEqualRecords(group)
+		if key, value, isJoined := s.joinRecords(group[:count]); isJoined {
+			if !s.yieldCounter(key, value, yield) {
 				return false
 			}
-		} else if !s.yieldCounter(key, s.mergeCounter(value, group[:count-1]), yield) {
+		} else if !s.yieldRecord(group[count-1], yield) {
 			return false
 		}
-		if group = group[count:]; len(group) == 0 {
-			return true
-		}
-		count = s.countEqualRecords(group)
+		group = group[count:]
 	}
+	return true
+}
+
+func (s *cellSorter) yieldRecord(location locator, yield func(storage.Cell) bool) bool {
+	key, version, value := s.getPaddedFields(location)
+	if getValueKind(value) == cellCounter {
+		return s.yieldCounter(key, value, yield)
+	}
+	return yield(storage.Cell{Key: key, Version: version, Value: value})
+}
+
+// getPaddedFields is getFields with the rest of the chunk as capacity, which lets the store copy whole vectors.
+func (r *records) getPaddedFields(location locator) (key []byte, version uint64, value []byte) {
+	key, version, value = r.getFields(location)
+	rest := r.getRecord(location)[recordHeaderSize:]
+	return rest[:len(key)], version, rest[len(key):][:len(value)]
 }
 
 // countEqualRecords returns the length of the prefix of group that equals its first record.
@@ -98,18 +118,27 @@ func (r *records) countEqualRecords(group []locator) int {
 	return count
 }
 
-// mergeCounter returns the value of a counter's newest record, followed by the deltas of its older records.
-func (s *cellSorter) mergeCounter(newest []byte, older []locator) []byte {
-	if len(older) == 0 {
-		return newest
+// joinRecords returns the value of the last record of group followed by the deltas of
+// the earlier ones, if they are all records of one counter. It is valid until the next call.
+func (s *cellSorter) joinRecords(group []locator) (key, value []byte, isJoined bool) {
+	key, version, newest := s.getFields(group[len(group)-1])
+	if getValueKind(newest) != cellCounter {
+		return nil, nil, false
 	}
 	state, _ := decodeCounter(newest)
-	s.scratch = append(s.scratch[:0], newest...)
-	for _, location := range slices.Backward(older) {
-		_, _, value := s.getFields(location)
-		s.scratch = state.appendDeltasOf(s.scratch, value)
+	value = append(s.scratch[:0], newest...)
+	for index := len(group) - 2; index >= 0; index-- {
+		if index >= prefetchDistance {
+			s.prefetchRecord(group[index-prefetchDistance])
+		}
+		olderKey, olderVersion, older := s.getPaddedFields(group[index])
+		if olderVersion != version || !bytes.Equal(olderKey, key) {
+			return nil, nil, false
+		}
+		value = state.appendDeltasOf(value, older)
 	}
-	return s.scratch
+	s.scratch = value
+	return key, value, true
 }
 
 func (s *cellSorter) yieldCounter(key, value []byte, yield func(storage.Cell) bool) bool {

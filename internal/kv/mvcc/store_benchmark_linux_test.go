@@ -263,7 +263,7 @@ func BenchmarkSale(b *testing.B) {
 	for name, style := range identifierStyles {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				sale, generator := saleStores{config: storage.Config{CacheBytes: 4 << 30}, directory: b.TempDir()}, newSaleGenerator(style)
+				sale, generator := saleStores{config: storage.Config{CacheBytes: 4 << 30, GetExpiry: NewCellExpiryFunc(getBenchmarkExpiry), GetChangeTime: GetChangeTime}, directory: b.TempDir()}, newSaleGenerator(style)
 				sale.openStores(b)
 				spent, orderCount := sale.commitSale(b, generator, *benchmarkRunCount), float64(*benchmarkRunCount*checkpointOrderCount)
 				b.ReportMetric(float64(spent.user)/orderCount, "user-ns/order")
@@ -291,4 +291,9 @@ func BenchmarkMerge(b *testing.B) {
 		b.ReportMetric(float64(last.user+last.kernel-(before.user+before.kernel)/(fanIn-1))/fanIn/checkpointOrderCount, "ns/order")
 		sale.closeStores(b)
 	}
+}
+
+// getBenchmarkExpiry reads as much of a record as the schema's function does of one without a timeout.
+func getBenchmarkExpiry(key, value []byte, _ keyspace.Timestamp) (keyspace.Timestamp, bool) {
+	return 0, key[0] == 0 && len(value) > 0 && value[0] == 0
 }
