@@ -40,7 +40,7 @@ type leader struct {
 	waitQueues
 	pushQueue
 	// blockedReads wait for locks.
-	blockedReads []read
+	blockedReads []blockedRead
 	settledReads
 	settlement
 }

@@ -1,7 +1,7 @@
 package shard
 
 import (
-	"iter"
+	"time"
 
 	"github.com/jorvik-market/jorvik/internal/base/coverage"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
@@ -20,11 +20,18 @@ var (
 type read struct {
 	request
 	lastSlot kv.LockSlot
-	// blockerSlot is that of the lock that last blocked it, which each round examines before it searches again.
-	blockerSlot kv.LockSlot
-	bounds      kv.ScanBounds
+	bounds   kv.ScanBounds
 	// settledSnapshots has the snapshot of each key of an OpReadSettled.
 	settledSnapshots []keyspace.Timestamp
+}
+
+// blockedRead waits for one lock at a time, so a round costs it only the test of one slot.
+type blockedRead struct {
+	blockerSlot      kv.LockSlot
+	blockerGrantedAt time.Duration
+	// arrivedAt is the read's receivedAt.
+	arrivedAt time.Duration
+	read      *read
 }
 
 func (l *leader) startRead(r *request) {
@@ -38,35 +45,44 @@ func (l *leader) startRead(r *request) {
 		started.bounds = bounds
 		l.observeRead(r.StartTS, pushTS)
 	}
-	if !l.tryUnblock(&started) {
+	if lock := l.findBlocker(&started); lock != nil {
 		started.HasWaited = true
-		l.blockedReads = append(l.blockedReads, started)
+		l.blockedReads = append(l.blockedReads, blockedRead{lock.Slot, lock.GrantedAt, l.now, new(started)})
+	} else {
+		l.addToRound(&started)
 	}
 }
 
-// getBlockers returns the locks that r must wait for, oldest first.
-func (l *leader) getBlockers(r *read) iter.Seq[*mvcc.Lock] {
-	return func(yield func(*mvcc.Lock) bool) {
-		if r.Op == kv.OpRead {
-			for key := r.Key; key != nil; key = kv.FindCounterKey(key) {
-				for lock := l.evaluator.FindOldestLock(key); lock != nil && lock.Slot <= r.lastSlot; lock = lock.NextInRow() {
-					if r.isBlockedBy(lock) && (len(key) == len(r.Key) || lock.WritesKey(r.Key)) && !yield(lock) {
-						return
-					}
+// visitBlockers visits the locks that r must wait for, oldest first, until visit returns false.
+func (l *leader) visitBlockers(r *read, visit func(*mvcc.Lock) bool) {
+	if r.Op == kv.OpRead {
+		for key := r.Key; key != nil; key = kv.FindCounterKey(key) {
+			for lock := l.evaluator.FindOldestLock(key); lock != nil && lock.Slot <= r.lastSlot; lock = lock.NextInRow() {
+				if r.isBlockedBy(lock) && (len(key) == len(r.Key) || lock.WritesKey(r.Key)) && !visit(lock) {
+					return
 				}
 			}
+		}
+		return
+	}
+	start, end := l.machine.keys.Start.Key(), l.machine.keys.End.Key()
+	if r.Op == kv.OpScan {
+		start, end = r.Key, r.bounds.End
+	}
+	for slot, lock := range l.evaluator.GetLocksNear(start, end) {
+		if slot > r.lastSlot || r.isBlockedBy(lock) && !visit(lock) {
 			return
 		}
-		locks := l.evaluator.GetLocks()
-		if r.Op == kv.OpScan {
-			locks = l.evaluator.GetLocksNear(r.Key, r.bounds.End)
-		}
-		for slot, lock := range locks {
-			if slot > r.lastSlot || r.isBlockedBy(lock) && !yield(lock) {
-				return
-			}
-		}
 	}
+}
+
+// findBlocker returns the first lock that r must wait for, or nil.
+func (l *leader) findBlocker(r *read) (first *mvcc.Lock) {
+	l.visitBlockers(r, func(lock *mvcc.Lock) bool {
+		first = lock
+		return false
+	})
+	return first
 }
 
 // isBlockedBy takes a lock that was granted before the read arrived.
@@ -89,30 +105,32 @@ func recordScannedLock(lock *mvcc.Lock, snapshotTS keyspace.Timestamp) {
 	}
 }
 
-// tryUnblock moves r into the open round if no lock blocks it.
-func (l *leader) tryUnblock(r *read) bool {
-	if lock := l.evaluator.FindLockInSlot(r.blockerSlot); lock != nil && r.isBlockedBy(lock) {
-		return false
-	}
-	for lock := range l.getBlockers(r) {
-		r.blockerSlot = lock.Slot
-		return false
-	}
-	if !r.Op.IsRead() {
+// addToRound takes a read that no lock blocks.
+func (l *leader) addToRound(r *read) {
+	if r.Op == kv.OpSetSafePoint || r.Op == kv.OpCloseOldAttempts {
 		l.replyWithRangeEnd(&r.request)
-	} else {
-		l.open.reads = append(l.open.reads, *r)
+		return
 	}
-	return true
+	if l.open.reads == nil && len(l.spareReads) > 0 {
+		last := len(l.spareReads) - 1
+		l.open.reads, l.spareReads = l.spareReads[last], l.spareReads[:last]
+	}
+	l.open.reads = append(l.open.reads, *r)
 }
 
 // unblockReads runs before each round, since a settlement always causes one.
 func (l *leader) unblockReads() {
 	blocked := l.blockedReads[:0]
-	for i := range l.blockedReads {
-		if r := &l.blockedReads[i]; !l.tryUnblock(r) {
-			blocked = append(blocked, *r)
+	for _, each := range l.blockedReads {
+		if l.evaluator.FindLockInSlot(each.blockerSlot) == nil {
+			lock := l.findBlocker(each.read)
+			if lock == nil {
+				l.addToRound(each.read)
+				continue
+			}
+			each.blockerSlot, each.blockerGrantedAt = lock.Slot, lock.GrantedAt
 		}
+		blocked = append(blocked, each)
 	}
 	clear(l.blockedReads[len(blocked):])
 	l.blockedReads = blocked

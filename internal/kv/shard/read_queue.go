@@ -1,9 +1,13 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/jorvik-market/jorvik/internal/base/flow"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/prefetch"
 	"github.com/jorvik-market/jorvik/internal/kv"
+	"github.com/jorvik-market/jorvik/internal/kv/mvcc"
 )
 
 // A row can be 300 times the size of its key, so these bound what reads hold (journal/memory.md).
@@ -12,6 +16,8 @@ const (
 	maxPartKeyCount    = 512
 	// A full page is about 256 of the largest orders.
 	maxRunningScanCount = 8
+	// These bound the memory that a leader keeps for its rounds.
+	maxSpareCount, maxSpareReadCount = 4, 256
 )
 
 // readQueue holds the reads that have passed the barrier. From then on the applied
@@ -24,6 +30,8 @@ type readQueue struct {
 	runningScanCount int
 	// A counter at an old snapshot costs all its later commits, so equal reads share one row while it is being read.
 	runningRows map[rowID]runningRow
+	// spareReads are empty slices for the reads of later rounds.
+	spareReads [][]read
 	// encodedRow is scratch space.
 	encodedRow []byte
 }
@@ -46,25 +54,38 @@ type rowReceiver struct {
 
 // executeReads takes over reads, and adds the rows that need no disk to replies. The router repeats those that find their queue full.
 func (l *leader) executeReads(reads []read, replies *outbox) {
-	keyReads := reads[:0]
-	for i := range reads {
-		switch r := &reads[i]; {
-		case r.Op == kv.OpScan:
-			if len(l.queuedScans) <= flow.MaxQueuedLoads {
-				l.queuedScans = append(l.queuedScans, *r)
+	hasKeyRoom := len(l.queuedReads) <= flow.MaxQueuedLoads
+	for group := range slices.Chunk(reads, mvcc.GroupSize) {
+		l.prefetchRows(group)
+		for i := range group {
+			switch r := &group[i]; {
+			case r.Op == kv.OpScan:
+				if len(l.queuedScans) <= flow.MaxQueuedLoads {
+					l.queuedScans = append(l.queuedScans, *r)
+				}
+			case r.Op == kv.OpReadSettled:
+				l.answerSettledRead(r, replies)
+			case !l.answerFromMemory(r, replies) && hasKeyRoom:
+				l.queuedReads = append(l.queuedReads, *r)
 			}
-		case r.Op == kv.OpReadSettled:
-			l.answerSettledRead(r, replies)
-		case !l.answerFromMemory(r, replies):
-			keyReads = append(keyReads, *r)
 		}
 	}
-	if len(l.queuedReads) == 0 {
-		l.queuedReads = keyReads
-	} else if len(l.queuedReads) <= flow.MaxQueuedLoads {
-		l.queuedReads = append(l.queuedReads, keyReads...)
+	if len(reads) > 0 && cap(reads) <= maxSpareReadCount && len(l.spareReads) < maxSpareCount {
+		clear(reads)
+		l.spareReads = append(l.spareReads, reads[:0])
 	}
 	l.startQueuedReads()
+}
+
+func (l *leader) prefetchRows(group []read) {
+	keys := make([][]byte, 0, mvcc.GroupSize)
+	for i := range group {
+		if group[i].Op == kv.OpRead {
+			prefetch.Bytes(group[i].Key)
+			keys = append(keys, group[i].Key)
+		}
+	}
+	l.machine.PrefetchReads(keys)
 }
 
 // answerFromMemory leaves expired reads and large rows to the queue, which drops the first and bounds the messages of the second.

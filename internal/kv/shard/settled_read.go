@@ -87,7 +87,7 @@ func (l *leader) startSettledRead(r *request) {
 			}
 		}
 	}
-	l.open.reads = append(l.open.reads, read{request: *r, settledSnapshots: snapshots})
+	l.addToRound(&read{request: *r, settledSnapshots: snapshots})
 }
 
 func (l *leader) chooseSettledSnapshot(key []byte, oldestLock *mvcc.Lock, maxTS keyspace.Timestamp) keyspace.Timestamp {

@@ -83,11 +83,9 @@ func (l *leader) settleBlockers() {
 		}
 		return
 	}
-	for i := range l.blockedReads {
-		for lock := range l.getBlockers(&l.blockedReads[i]) {
-			if !settleIfStale(lock) {
-				break
-			}
+	for _, blocked := range l.blockedReads {
+		if l.now-blocked.blockerGrantedAt >= timeouts.fast {
+			l.visitBlockers(blocked.read, settleIfStale)
 		}
 	}
 }

@@ -144,7 +144,7 @@ func (l *leader) evaluateWaiters(queue *waitQueue) {
 
 // pruneQueues drops expired waiters and reads, and empty queues.
 func (l *leader) pruneQueues() {
-	l.blockedReads = slices.DeleteFunc(l.blockedReads, func(r read) bool { return l.now-r.receivedAt > waiterTimeout })
+	l.blockedReads = slices.DeleteFunc(l.blockedReads, func(r blockedRead) bool { return l.now-r.arrivedAt > waiterTimeout })
 	l.queues = slices.DeleteFunc(l.queues, func(queue *waitQueue) bool {
 		waiterCount := len(queue.waiters)
 		queue.removeWaiters(func(w *request) bool { return l.now-w.receivedAt > waiterTimeout })
