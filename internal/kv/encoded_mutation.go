@@ -97,6 +97,11 @@ func (e EncodedMutation) GetValue() []byte {
 	return e[keyEnd:valueEnd:valueEnd]
 }
 
+// GetValueAfter is GetValue for a caller that knows the sizes, and reads no memory.
+func (e EncodedMutation) GetValueAfter(keySize, valueSize int) []byte {
+	return e[mutationHeaderSize+keySize:][:valueSize:valueSize]
+}
+
 // GetPrimary returns the primary key, which is empty if that is the mutation's own.
 func (e EncodedMutation) GetPrimary() []byte {
 	_, valueEnd, primaryEnd := e.getFieldEnds()

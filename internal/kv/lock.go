@@ -40,9 +40,6 @@ type Settlement struct {
 	Fence    []byte
 }
 
-// IsFastPrimary reports whether the lock's attempt may have been answered.
-func (l *Lock) IsFastPrimary() bool { return l.MinCommitTS != 0 && len(l.Primary) == 0 }
-
 // GetPrimary returns the key that decides the attempt.
 func (l *Lock) GetPrimary() []byte {
 	if len(l.Primary) == 0 {

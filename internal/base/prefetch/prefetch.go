@@ -38,6 +38,11 @@ func Bytes(data []byte) {
 	}
 }
 
+// Span prefetches all of data.
+func Span(data []byte) {
+	prefetchRange(uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)))
+}
+
 // Index prefetches the first cache line of elements[index], which need not exist.
 func Index[T any](elements []T, index int) {
 	prefetchRange(uintptr(unsafe.Pointer(unsafe.SliceData(elements)))+uintptr(index)*unsafe.Sizeof(elements[0]), 1)

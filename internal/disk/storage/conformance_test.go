@@ -201,7 +201,7 @@ func checkView(t *testing.T, random *rand.Rand, view View, expected []Cell) {
 	for index, key := range keys {
 		cells := selectCells(expected, func(cell Cell) bool { return bytes.Equal(cell.Key, key) })
 		requireCells(t, cells[:min(limit, len(cells))], found[index])
-		view.PrefetchKey(keyspace.GetPosition(key), xxhash.Sum64(key))
+		view.PrefetchKeys([]HashedKey{{keyspace.GetPosition(key), xxhash.Sum64(key)}})
 		if len(cells) > 0 {
 			require.True(t, view.MayContain(keyspace.GetPosition(key), xxhash.Sum64(key)), "key %x", key)
 		}

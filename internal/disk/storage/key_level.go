@@ -88,6 +88,13 @@ func (l *keyLevel) predictEntry(identity uint32) (start, prediction, end int) {
 	return start, start + int(uint64(entry)*uint64(end-start)>>identityBits), end
 }
 
+func (l *keyLevel) prefetchBounds(identity uint32) {
+	if l.words != nil {
+		bucket, _ := l.splitIdentity(identity)
+		prefetch.Index(l.words, bucket)
+	}
+}
+
 func (l *keyLevel) prefetchEntries(identity uint32) {
 	if l.words != nil {
 		_, prediction, _ := l.predictEntry(identity)

@@ -25,8 +25,9 @@ const (
 // lookup is the reusable state of View.Lookup. It handles a batch of keys in
 // passes, so that the cache misses of one pass overlap.
 type lookup struct {
-	cache *partitionCache
-	keys  []lookupKey
+	hashedKeys []HashedKey
+	cache      *partitionCache
+	keys       []lookupKey
 	// cursors[:activeCount] are at a cell of the key being visited.
 	cursors     []*cursor
 	activeCount int
@@ -94,12 +95,15 @@ func (l *lookup) returnToPool() {
 
 func (l *lookup) findCandidates(view *runView, keys [][]byte) {
 	l.keys = l.keys[:len(keys)]
+	hashedKeys := l.hashedKeys[:0]
 	for index, key := range keys {
 		position, hash := keyspace.GetPosition(key), xxhash.Sum64(key)
 		entry := &l.keys[index]
 		entry.key, entry.position, entry.identity = key, position, getIdentity(position, getFingerprint(hash))
-		view.PrefetchKey(position, hash)
+		hashedKeys = append(hashedKeys, HashedKey{position, hash})
 	}
+	view.PrefetchKeys(hashedKeys)
+	l.hashedKeys = hashedKeys
 	for index := range l.keys {
 		key := &l.keys[index]
 		key.candidates = view.findCandidates(key.candidates, key.position, key.identity, 0)

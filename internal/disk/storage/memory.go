@@ -224,7 +224,7 @@ func (v memoryView) MayContain(position keyspace.Position, hash uint64) bool {
 	return false
 }
 
-func (v memoryView) PrefetchKey(keyspace.Position, uint64) {}
+func (v memoryView) PrefetchKeys([]HashedKey) {}
 
 func (v memoryView) IsReady() bool { return true }
 

@@ -83,9 +83,8 @@ type View interface {
 	// xxhash.Sum64 is hash. False proves that it has none. It never blocks and never
 	// reads a file, and returns true if it cannot tell without.
 	MayContain(position keyspace.Position, hash uint64) bool
-	// PrefetchKey starts loading the memory that MayContain reads for the same arguments.
-	// It may wait for one cache miss itself, so call it for a group of keys in a row.
-	PrefetchKey(position keyspace.Position, hash uint64)
+	// PrefetchKeys loads the memory that MayContain reads for each of keys, so that their cache misses overlap.
+	PrefetchKeys(keys []HashedKey)
 	// IsReady is false while the key index of a large store that has just opened is being
 	// loaded. Until then results are right, but lookups may read every run. It never blocks.
 	IsReady() bool

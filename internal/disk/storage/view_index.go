@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/prefetch"
 )
 
 // candidate is a run that probably holds a key, at versions up to versionBound.
@@ -16,15 +17,25 @@ type candidate struct {
 
 func (v *runView) IsReady() bool { return !v.index.isLoading.Load() }
 
-func (v *runView) PrefetchKey(position keyspace.Position, hash uint64) {
-	v.index.getChunk(position).prefetchEntries(getIdentity(position, getFingerprint(hash)))
+// HashedKey holds the arguments of View.MayContain.
+type HashedKey struct {
+	Position keyspace.Position
+	Hash     uint64
 }
 
-// prefetchEntries reads the bounds of two buckets. Those take a fiftieth of the index, so they are often cached.
-func (c *keyChunk) prefetchEntries(identity uint32) {
-	if c != nil {
-		c.base.prefetchEntries(identity)
-		c.recent.prefetchEntries(identity)
+func (v *runView) PrefetchKeys(keys []HashedKey) {
+	// Each pass reads what the one before has prefetched.
+	for _, key := range keys {
+		prefetch.Object(v.index.getChunk(key.Position))
+	}
+	for _, prefetchLevel := range [...]func(*keyLevel, uint32){(*keyLevel).prefetchBounds, (*keyLevel).prefetchEntries} {
+		for _, key := range keys {
+			if chunk := v.index.getChunk(key.Position); chunk != nil {
+				identity := getIdentity(key.Position, getFingerprint(key.Hash))
+				prefetchLevel(&chunk.base, identity)
+				prefetchLevel(&chunk.recent, identity)
+			}
+		}
 	}
 }
 

@@ -37,20 +37,21 @@ func (e *Evaluator) commitLock(lock *Lock, commitTS keyspace.Timestamp, now time
 	if commitTS <= lock.StartTS {
 		panic(fmt.Sprintf("commit_ts %d of key %q is not above its start_ts %d", commitTS, row.key, lock.StartTS))
 	}
-	if lock.Kind.IsCounter() {
-		row.counter.value += lock.Delta
+	if lock.kind.IsCounter() {
+		row.counter.value += lock.delta
 		row.counter.maxCommitTS = max(row.counter.maxCommitTS, commitTS)
 	} else {
-		row.addVersion(decision{lock.StartTS, commitTS}, lock.Value)
+		row.addVersion(decision{lock.StartTS, commitTS}, lock.getValue())
 	}
-	if lock.Kind.IsEscrow() {
-		if value := row.counter.value; lock.Delta < 0 && value < lock.Bound || lock.Delta > 0 && value > lock.Bound {
-			panic(fmt.Sprintf("delta %d moved counter %q to %d, past its bound %d", lock.Delta, row.key, value, lock.Bound))
+	if lock.kind.IsEscrow() {
+		value, bound := row.counter.value, row.reserve.getBound(lock.delta)
+		if lock.delta < 0 && value < bound || lock.delta > 0 && value > bound {
+			panic(fmt.Sprintf("delta %d moved counter %q to %d, past its bound %d", lock.delta, row.key, value, bound))
 		}
 		e.commits.add(lock.StartTS, commitTS, now)
 		e.sales.addCommit(lock, now)
 	}
-	if lock.Kind == kv.SetGate {
+	if lock.kind == kv.SetGate {
 		e.commitGate(lock, commitTS, now)
 	} else {
 		e.effects.addCommit(lock, commitTS, &row.counter)

@@ -9,17 +9,16 @@ import (
 )
 
 // PrefetchListed loads what the next GroupSize commits from first on will touch into the CPU cache.
-func (e *Evaluator) PrefetchListed(commits kv.CommitList, first int, arePrimaries bool) {
+func (e *Evaluator) PrefetchListed(commits kv.CommitList, first int) {
 	var group [GroupSize]*Lock
 	locks := group[:0]
 	for index := first; index < min(first+GroupSize, commits.Len()); index++ {
 		if lock := e.locks.find(commits.Get(index).Slot); lock != nil {
-			if locks = append(locks, lock); arePrimaries {
-				prefetch.Object(lock)
-			} else {
-				prefetch.Prefix(lock, committedLockSize)
-			}
+			locks = append(locks, lock)
 		}
+	}
+	for _, lock := range locks {
+		prefetch.Object(lock)
 	}
 	for _, lock := range locks {
 		prefetch.Prefix(lock.row, committedRowSize)
@@ -37,14 +36,14 @@ func (e *Evaluator) PrefetchListed(commits kv.CommitList, first int, arePrimarie
 // another lock of the same attempt, so the commit of a primary takes no secondary's lock (S2).
 func (e *Evaluator) FindListed(commit kv.ListedCommit, isPrimary bool) *Lock {
 	lock := e.locks.find(commit.Slot)
-	if lock == nil || lock.StartTS != commit.StartTS || isPrimary && len(lock.Primary) > 0 {
+	if lock == nil || lock.StartTS != commit.StartTS || isPrimary && !lock.isPrimary {
 		return nil
 	}
 	return lock
 }
 
 // NeedsHistoryToCommit reports a counter's lock from an earlier leader, whose row has not been loaded.
-func (l *Lock) NeedsHistoryToCommit() bool { return l.Kind.IsCounter() && !l.row.isLoaded }
+func (l *Lock) NeedsHistoryToCommit() bool { return l.kind.IsCounter() && !l.row.isLoaded }
 
 // CommitListed commits a result of FindListed that needs no history. It returns the lock's row, which is valid until the next Pin.
 func (e *Evaluator) CommitListed(lock *Lock, commitTS keyspace.Timestamp, now time.Duration) *Row {

@@ -137,7 +137,7 @@ func (e *effects) addCommit(lock *Lock, commitTS keyspace.Timestamp, after *coun
 	kind := effectCommitValue
 	if after.gate != nil {
 		kind = effectCommitGated
-	} else if lock.Kind.IsCounter() {
+	} else if lock.kind.IsCounter() {
 		kind = effectCommitCounter
 	}
 	data := appendDifference(append(e.data, kind), lock.Slot, &e.previous.slot)

@@ -22,12 +22,20 @@ func (r *reservation) add(mutation *kv.Mutation) {
 	}
 }
 
-func (r *reservation) remove(mutation *kv.Mutation) {
-	if mutation.Delta < 0 {
-		r.decrements += uint64(mutation.Delta)
+func (r *reservation) remove(delta int64) {
+	if delta < 0 {
+		r.decrements += uint64(delta)
 	} else {
-		r.increments -= uint64(mutation.Delta)
+		r.increments -= uint64(delta)
 	}
+}
+
+// getBound returns the tightest bound in the direction of delta, which must be reserved.
+func (r *reservation) getBound(delta int64) int64 {
+	if delta < 0 {
+		return r.lowerBound
+	}
+	return r.upperBound
 }
 
 func (r *reservation) tightenLower(bound int64) int64 {

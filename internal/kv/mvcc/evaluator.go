@@ -50,11 +50,12 @@ func NewEvaluator(state *State, now time.Duration) *Evaluator {
 	var request kv.Lock
 	for slot, stored := range state.locks.all() {
 		// The state reuses the memory of its mutations.
-		if copied := (storedLock{stored.Attempt, bytes.Clone(stored.mutation)}); !copied.decodeLock(&request) {
+		copied := storedLock{stored.Attempt, bytes.Clone(stored.mutation)}
+		if !copied.decodeLock(&request) {
 			panic(fmt.Sprintf("lock slot %d of range %v has the malformed mutation %x", slot, state.keys, stored.mutation))
 		}
 		row := e.Pin(request.Key)
-		e.addLock(row, &request, slot, now)
+		e.addLock(row, &request, copied.mutation, slot, now)
 		e.Unpin(row)
 	}
 	return e

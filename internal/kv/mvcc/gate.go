@@ -25,7 +25,7 @@ var (
 // applyGate returns the status of a command whose lock has lockStatus. A closed gate also ends a wait,
 // unless that is for a change of the gate.
 func (e *Evaluator) applyGate(row *Row, command *kv.Command, lockStatus kv.Status) kv.Status {
-	if row.counter.gate == nil || lockStatus != kv.StatusOK && lockStatus != MustWait || row.locks.first != nil && row.locks.first.Kind == kv.SetGate {
+	if row.counter.gate == nil || lockStatus != kv.StatusOK && lockStatus != MustWait || row.locks.first != nil && row.locks.first.kind == kv.SetGate {
 		return lockStatus
 	}
 	if status := e.checkGate(row, command); status != kv.StatusOK {
@@ -78,7 +78,7 @@ func (e *Evaluator) commitGate(lock *Lock, commitTS keyspace.Timestamp, now time
 		counter.gate = new(kv.Gate).Encode()
 	}
 	e.effects.addCommit(lock, commitTS, counter)
-	counter.gate = bytes.Clone(lock.Value)
+	counter.gate = bytes.Clone(lock.getValue())
 	// A repeated prewrite could otherwise undo a later change (S9).
 	e.commits.add(lock.StartTS, commitTS, now)
 }

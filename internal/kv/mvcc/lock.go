@@ -3,31 +3,68 @@ package mvcc
 import (
 	"cmp"
 	"time"
-	"unsafe"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
 
-// Lock is a granted lock in the leader's view. It is reused once it settles, so
-// a caller must not keep it across calls of the Evaluator. The fields that a commit reads come first, and fill two cache lines.
+// Lock is a granted lock in the leader's view. It is reused once it settles, so a caller must not keep it
+// across calls of the Evaluator. It fills two cache lines, and repeats the fields of its mutation that a commit reads.
 type Lock struct {
 	row *Row
 	// previous and next link the locks of row, in the order of their slots.
 	previous, next *Lock
+	nextInBucket   *Lock
 	// GrantedAt is the time that the caller gave when the lock was granted.
 	GrantedAt time.Duration
 	// Slot ascends with the grants of an Evaluator.
 	Slot kv.LockSlot
-	kv.Lock
-	nextInBucket *Lock
+	kv.Attempt
+	mutation kv.EncodedMutation
+	delta    int64
+	// valueSize is that of kv.Mutation.Value, for a kind without a delta.
+	valueSize                   uint32
+	kind                        kv.MutationKind
+	isPrimary, isStockDecrement bool
 	// IsSettling belongs to the caller, which asks the primary once per lock.
 	IsSettling bool
-	_          [32]byte // Aligns the locks of a page with the cache lines.
 }
 
-// committedLockSize is the part of a Lock that its commit reads.
-const committedLockSize = int(unsafe.Offsetof(Lock{}.Lock) + unsafe.Offsetof(kv.Lock{}.Mutation) + unsafe.Offsetof(kv.Mutation{}.Key))
+// GetKey returns the locked key.
+func (l *Lock) GetKey() []byte { return l.row.key }
+
+// getValue returns the value of a kind without a delta. It does not read the mutation, which has left the CPU cache.
+func (l *Lock) getValue() []byte { return l.mutation.GetValueAfter(len(l.row.key), int(l.valueSize)) }
+
+// GetPrimary returns the key that decides the attempt.
+func (l *Lock) GetPrimary() []byte {
+	if l.isPrimary {
+		return l.row.key
+	}
+	return l.mutation.GetPrimary()
+}
+
+// IsFastPrimary reports whether the lock's attempt may have been answered.
+func (l *Lock) IsFastPrimary() bool { return l.MinCommitTS != 0 && l.isPrimary }
+
+// Decode returns every field of the lock but Expected.
+func (l *Lock) Decode() kv.Lock {
+	decoded := kv.Lock{Attempt: l.Attempt}
+	decoded.Primary, _ = l.mutation.Decode(&decoded.Mutation)
+	return decoded
+}
+
+// WritesKeyIn is kv.Lock.WritesKeyIn.
+func (l *Lock) WritesKeyIn(start, end []byte) bool {
+	decoded := l.Decode()
+	return decoded.WritesKeyIn(start, end)
+}
+
+// WritesKey is kv.Lock.WritesKey.
+func (l *Lock) WritesKey(key []byte) bool {
+	decoded := l.Decode()
+	return decoded.WritesKey(key)
+}
 
 // NextInRow returns the next younger lock on the same key, or nil.
 func (l *Lock) NextInRow() *Lock { return l.next }
@@ -72,14 +109,16 @@ func (e *Evaluator) FindLock(row *Row, startTS keyspace.Timestamp) *Lock {
 	return e.sharedLocks.find(row, startTS)
 }
 
-// addLock enters a lock into the view, without an effect.
-func (e *Evaluator) addLock(row *Row, request *kv.Lock, slot kv.LockSlot, now time.Duration) *Lock {
+// addLock enters request, whose mutation is encoded, into the view, without an effect.
+func (e *Evaluator) addLock(row *Row, request *kv.Lock, encoded kv.EncodedMutation, slot kv.LockSlot, now time.Duration) *Lock {
 	lock := e.locks.add(slot)
 	e.locks.setTag(slot, uint32(keyspace.GetPosition(request.Key)))
 	e.lastSlot = slot
 	e.lockCount++
-	lock.Lock, lock.row, lock.GrantedAt, lock.Slot, lock.IsSettling = *request, row, now, slot, false
-	row.key = lock.Key // A hot row would otherwise keep its first message in memory.
+	lock.row, lock.GrantedAt, lock.Slot, lock.Attempt, lock.IsSettling = row, now, slot, request.Attempt, false
+	lock.mutation, lock.kind, lock.delta, lock.valueSize = encoded, request.Kind, request.Delta, uint32(len(request.Value))
+	lock.isPrimary, lock.isStockDecrement = len(request.Primary) == 0, request.IsStockDecrement()
+	row.key = request.Key // A hot row would otherwise keep its first message in memory.
 	if row.inlineLock == nil {
 		row.inlineLock, row.inlineStartTS = lock, lock.StartTS
 	} else {
@@ -90,8 +129,8 @@ func (e *Evaluator) addLock(row *Row, request *kv.Lock, slot kv.LockSlot, now ti
 		return lock // It is in no row's list, so it blocks nothing.
 	}
 	row.locks.add(lock)
-	if lock.Kind.IsEscrow() {
-		row.reserve.add(&lock.Mutation)
+	if lock.kind.IsEscrow() {
+		row.reserve.add(&request.Mutation)
 		row.addPrimaryUnits(lock, lock.getDecrement())
 	}
 	return lock
@@ -107,8 +146,8 @@ func (e *Evaluator) removeLock(lock *Lock) {
 		row.sharedCount--
 	}
 	if lock.Failure == 0 {
-		if row.locks.remove(lock); lock.Kind.IsEscrow() {
-			row.reserve.remove(&lock.Mutation)
+		if row.locks.remove(lock); lock.kind.IsEscrow() {
+			row.reserve.remove(lock.delta)
 			row.addPrimaryUnits(lock, -lock.getDecrement())
 		}
 	}

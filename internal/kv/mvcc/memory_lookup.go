@@ -15,15 +15,26 @@ import (
 // maxInlineCellCount bounds the buffered cells that a lookup on the loop visits.
 const maxInlineCellCount = 512
 
-func (s *State) prefetchBuffered(hash uint64) {
-	s.active.prefetchHead(hash)
-	s.frozen.prefetchHead(hash)
+// queuePrefetch selects key, which is in the shard's range, for prefetchLookups.
+func (s *State) queuePrefetch(key []byte, hash uint64) {
+	if s.mayBeResident(key) {
+		s.table.QueuePrefetch(key)
+	} else {
+		s.queuedLookups = append(s.queuedLookups, storage.HashedKey{Position: keyspace.GetPosition(key), Hash: hash})
+	}
 }
 
-// prefetchLookup starts the cache misses of visitInMemory.
-func (s *State) prefetchLookup(key []byte, hash uint64) {
-	s.prefetchBuffered(hash)
-	s.view.PrefetchKey(keyspace.GetPosition(key), hash)
+// prefetchLookups overlaps the cache misses of the queued keys in findResident or visitInMemory.
+func (s *State) prefetchLookups() {
+	if s.table != nil {
+		s.table.Prefetch()
+	}
+	for _, key := range s.queuedLookups {
+		s.active.prefetchHead(key.Hash)
+		s.frozen.prefetchHead(key.Hash)
+	}
+	s.view.PrefetchKeys(s.queuedLookups)
+	s.queuedLookups = s.queuedLookups[:0]
 }
 
 // visitInMemory visits the buffered cells of key, newest first, and reports whether no other cell can matter.
@@ -88,16 +99,11 @@ func (s *State) ReadInMemory(key []byte, snapshotTS keyspace.Timestamp) (row kv.
 // PrefetchReads starts the cache misses of ReadInMemory for up to GroupSize keys.
 func (s *State) PrefetchReads(keys [][]byte) {
 	for _, key := range keys {
-		if !s.keys.Contains(keyspace.GetPosition(key)) {
-			continue
-		}
-		if s.prefetchLookup(key, hashKey(key)); s.mayBeResident(key) {
-			s.table.QueuePrefetch(key)
+		if s.keys.Contains(keyspace.GetPosition(key)) {
+			s.queuePrefetch(key, hashKey(key))
 		}
 	}
-	if s.table != nil {
-		s.table.Prefetch()
-	}
+	s.prefetchLookups()
 }
 
 // FindOldestLocks is FindOldestLock for up to GroupSize keys, whose cache misses overlap.

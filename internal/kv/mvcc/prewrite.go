@@ -33,13 +33,13 @@ func (e *Evaluator) prewrite(row *Row, command *kv.Command, now time.Duration, r
 		}
 		switch {
 		case status == kv.StatusOK:
-			if lock = e.addLock(row, &command.Lock, e.lastSlot+1, now); command.Op == kv.OpPrewriteFast {
+			if lock = e.addLock(row, &command.Lock, command.Encoded, e.lastSlot+1, now); command.Op == kv.OpPrewriteFast {
 				lock.MinCommitTS = e.Floors.chooseMinCommitTS(row, &command.Lock)
 			}
 		case e.mayLogFailure(command, status):
 			failure := command.Lock
 			failure.Failure = status
-			lock = e.addLock(row, &failure, e.lastSlot+1, now)
+			lock = e.addLock(row, &failure, command.Encoded, e.lastSlot+1, now)
 		default:
 			*reply = row.describeFailure(status, &command.Lock)
 			return
@@ -130,7 +130,7 @@ func (e *Evaluator) checkCounter(row *Row, request *kv.Lock) kv.Status {
 	switch {
 	case request.Kind == kv.CreateCounter && exists:
 		return kv.StatusExists
-	case first != nil && (request.Kind == kv.CreateCounter || first.Kind == kv.CreateCounter):
+	case first != nil && (request.Kind == kv.CreateCounter || first.kind == kv.CreateCounter):
 		return MustWait
 	case request.Kind == kv.CreateCounter:
 		return kv.StatusOK
@@ -138,7 +138,7 @@ func (e *Evaluator) checkCounter(row *Row, request *kv.Lock) kv.Status {
 		return kv.StatusNotFound
 	case e.commits.mayContain(row, request.StartTS):
 		return kv.StatusConflict
-	case first != nil && (request.Kind == kv.SetGate || first.Kind == kv.SetGate):
+	case first != nil && (request.Kind == kv.SetGate || first.kind == kv.SetGate):
 		return MustWait
 	case row.isBehindGateChange(request):
 		pathGateAwaited.Record()
@@ -163,13 +163,13 @@ func mustYield(row *Row, command *kv.Command) bool {
 }
 
 // isOlder is a total order, so that of two attempts with equal priorities one yields.
-func isOlder(a, b *kv.Lock) bool {
+func isOlder(a, b *kv.Attempt) bool {
 	return a.Priority < b.Priority || a.Priority == b.Priority && a.StartTS < b.StartTS
 }
 
 func hasOlderLock(row *Row, request *kv.Lock) bool {
 	lock := row.locks.first
-	for lock != nil && !isOlder(&lock.Lock, request) {
+	for lock != nil && !isOlder(&lock.Attempt, &request.Attempt) {
 		lock = lock.NextInRow()
 	}
 	return lock != nil
@@ -178,13 +178,14 @@ func hasOlderLock(row *Row, request *kv.Lock) bool {
 // fitsBesideOlderLocks reports whether request is a decrement that needs only younger locks to settle.
 // If it yielded, only the oldest of all carts that compete for scarce units could complete its locks.
 func fitsBesideOlderLocks(row *Row, request *kv.Lock) bool {
-	if !request.Kind.IsEscrow() || request.Delta >= 0 || !row.locks.first.Kind.IsEscrow() || row.sharedCount > maxComparedLockCount {
+	if !request.Kind.IsEscrow() || request.Delta >= 0 || !row.locks.first.kind.IsEscrow() || row.sharedCount > maxComparedLockCount {
 		return false
 	}
 	var older reservation
 	for lock := row.locks.first; lock != nil; lock = lock.NextInRow() {
-		if isOlder(&lock.Lock, request) {
-			older.add(&lock.Mutation)
+		if isOlder(&lock.Attempt, &request.Attempt) {
+			decoded := lock.Decode()
+			older.add(&decoded.Mutation)
 		}
 	}
 	isGrantable, _ := older.check(row.counter.value, &request.Mutation)

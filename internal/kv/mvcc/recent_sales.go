@@ -36,7 +36,7 @@ func (s recentSales) isSelling(row *Row, now time.Duration) bool {
 }
 
 func (s recentSales) addCommit(lock *Lock, now time.Duration) {
-	if !lock.IsStockDecrement() {
+	if !lock.isStockDecrement {
 		return
 	}
 	record, isKnown := s[lock.row.hash]
@@ -47,7 +47,7 @@ func (s recentSales) addCommit(lock *Lock, now time.Duration) {
 }
 
 func (s recentSales) addRollback(lock *Lock) {
-	if !lock.IsStockDecrement() || lock.Failure != 0 {
+	if !lock.isStockDecrement || lock.Failure != 0 {
 		return
 	}
 	if record := s[lock.row.hash]; record.score > 0 {

@@ -14,23 +14,21 @@ const GroupSize = groupSize
 func (e *Evaluator) Prefetch(commands []*kv.Command, hashes *[GroupSize]uint64) {
 	for i, command := range commands {
 		hashes[i] = hashKey(command.Key)
-		e.rows.prefetchSlot(hashes[i])
+	}
+	for _, hash := range hashes[:len(commands)] {
+		e.rows.prefetchSlot(hash)
 	}
 	var rows [GroupSize]*Row
 	for i, command := range commands {
-		switch rows[i], _ = e.rows.findCandidate(hashes[i], uint32(hashes[i])); {
-		case rows[i] != nil:
-			prefetch.Object(rows[i])
-		case command.Kind == kv.InsertDependent || !e.state.keys.Contains(keyspace.GetPosition(command.Key)):
-		case e.state.mayBeResident(command.Key):
-			e.state.table.QueuePrefetch(command.Key)
-		default:
-			e.state.prefetchLookup(command.Key, hashes[i])
+		rows[i], _ = e.rows.findCandidate(hashes[i], uint32(hashes[i]))
+		if rows[i] == nil && mayReadRow(command) && e.state.keys.Contains(keyspace.GetPosition(command.Key)) {
+			e.state.queuePrefetch(command.Key, hashes[i])
 		}
 	}
-	if e.state.table != nil {
-		e.state.table.Prefetch()
+	for _, row := range rows[:len(commands)] {
+		prefetch.Object(row)
 	}
+	e.state.prefetchLookups()
 	for i, row := range rows[:len(commands)] {
 		if row == nil {
 			continue
@@ -64,9 +62,14 @@ func (e *Evaluator) NeedsHistory(row *Row, command *kv.Command) bool {
 func (e *Evaluator) readsRow(row *Row, command *kv.Command) bool {
 	if command.Op.IsSecondary() {
 		lock := e.FindLock(row, command.StartTS)
-		return lock != nil && lock.Kind.IsCounter()
+		return lock != nil && lock.kind.IsCounter()
 	}
-	return command.Op != kv.OpCloseAttempt && command.Kind != kv.InsertDependent
+	return mayReadRow(command)
+}
+
+// mayReadRow is readsRow for a row without locks.
+func mayReadRow(command *kv.Command) bool {
+	return !command.Op.IsSecondary() && !command.Op.IsRead() && command.Op != kv.OpCloseAttempt && command.Kind != kv.InsertDependent
 }
 
 // needsOnlyLatest reports whether command is a secondary's prewrite or check whose attempt has no decision

@@ -86,6 +86,7 @@ func (t *rowTable) reserveSlots() {
 
 // reclaimRows removes the rows of a page that State can give again.
 func (t *rowTable) reclaimRows(first ringIndex, page *[ringPageSize]Row) (freeMask uint64) {
+	prefetch.Object(page)
 	for i := range page {
 		if row := &page[i]; row.pinCount == 0 && row.lastEntryNumber <= t.appliedEntryCount {
 			freeMask |= 1 << i

@@ -8,6 +8,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/jorvik-market/jorvik/internal/base/prefetch"
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
 
@@ -104,6 +105,7 @@ func (t *slotTable[T]) addWithArena(slot kv.LockSlot) (*T, *pageArena) {
 		added := slotPage[T]{firstSlot: slot - slot%slotsPerPage}
 		if last := len(t.sparePages) - 1; last >= 0 {
 			added.memory, t.sparePages = t.sparePages[last], t.sparePages[:last]
+			prefetch.Object(added.memory)
 			added.memory.arena = added.memory.arena[:0]
 		} else {
 			added.memory = new(pageMemory[T])

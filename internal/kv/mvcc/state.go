@@ -39,8 +39,9 @@ type State struct {
 	deferred []byte
 	pending  pendingDelta
 	// decoded is scratch space for the effects that are being applied.
-	decoded [groupSize]effect
-	scratch []byte
+	decoded       [groupSize]effect
+	scratch       []byte
+	queuedLookups []storage.HashedKey
 }
 
 // OpenState opens the part of a checkpoint that lies in keys, and owns view.

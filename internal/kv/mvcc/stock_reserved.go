@@ -18,7 +18,7 @@ var (
 // failsAsReserved reports whether command, which would wait on row, gets kv.StatusReserved instead.
 func (e *Evaluator) failsAsReserved(row *Row, command *kv.Command, now time.Duration) bool {
 	first := row.locks.first
-	if !command.IsStockDecrement() || first == nil || !first.Kind.IsEscrow() || row.isBehindGateChange(&command.Lock) {
+	if !command.IsStockDecrement() || first == nil || !first.kind.IsEscrow() || row.isBehindGateChange(&command.Lock) {
 		return false
 	}
 	// Overlapping increments that roll back would otherwise keep a waiter until its timeout.
@@ -48,7 +48,7 @@ func (r *Row) sumCompetingUnits(command *kv.Command) uint64 {
 		return units
 	}
 	for lock := r.locks.first; lock != nil; lock = lock.NextInRow() {
-		if isOlder(&command.Lock, &lock.Lock) && hashKey(lock.GetPrimary()) != ownHash {
+		if isOlder(&command.Attempt, &lock.Attempt) && hashKey(lock.GetPrimary()) != ownHash {
 			units -= lock.getDecrement()
 		}
 	}
@@ -78,4 +78,4 @@ func (r *Row) addPrimaryUnits(lock *Lock, units uint64) {
 }
 
 // getDecrement returns the units that an escrow lock takes, which is zero for an increment.
-func (l *Lock) getDecrement() uint64 { return -uint64(min(l.Delta, 0)) }
+func (l *Lock) getDecrement() uint64 { return -uint64(min(l.delta, 0)) }

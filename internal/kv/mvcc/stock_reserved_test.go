@@ -64,7 +64,7 @@ func (m *stockModel) sendDecrement() kv.Status {
 	var decrements, competing, increments int64
 	for _, lock := range m.locks {
 		decrements, increments = decrements-min(lock.Delta, 0), increments+max(lock.Delta, 0)
-		if !slices.Equal(lock.Primary, command.Primary) && (!command.AwaitsYoungerLocks || isOlder(&lock, &command.Lock)) {
+		if !slices.Equal(lock.Primary, command.Primary) && (!command.AwaitsYoungerLocks || isOlder(&lock.Attempt, &command.Attempt)) {
 			competing -= min(lock.Delta, 0)
 		}
 	}
@@ -99,7 +99,7 @@ func (m *stockModel) settleLock(index int) {
 
 func TestCounterIsSellingWhileItsLocksMostlyCommit(t *testing.T) {
 	sales, lock := recentSales{}, &Lock{row: &Row{}}
-	lock.Mutation = kv.Mutation{Kind: kv.Add, Delta: -1, MayExhaust: true}
+	lock.isStockDecrement = true
 	for range 8 {
 		require.False(t, sales.isSelling(lock.row, 0))
 		sales.addCommit(lock, 0)

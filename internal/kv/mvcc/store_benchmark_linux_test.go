@@ -199,19 +199,17 @@ func (s *saleStores) commitSale(b *testing.B, generator *saleGenerator, checkpoi
 
 func (s *saleStores) measureMayContain(b *testing.B, generator *saleGenerator) {
 	const keyCount, groupSize = 1 << 20, prefetch.GroupSize
-	positions, hashes := make([]keyspace.Position, keyCount), make([]uint64, keyCount)
+	keys := make([]storage.HashedKey, keyCount)
 	for index := range keyCount {
 		key := makeShardKey(string(generator.generateOrderID()))
-		positions[index], hashes[index] = keyspace.GetPosition(key), xxhash.Sum64(key)
+		keys[index] = storage.HashedKey{Position: keyspace.GetPosition(key), Hash: xxhash.Sum64(key)}
 	}
 	view, positiveCount := s.loadView(b, orderShard), 0
 	reportCPUTime(b, "absent-ns", keyCount, func() {
 		for start := 0; start < keyCount; start += groupSize {
+			view.PrefetchKeys(keys[start : start+groupSize])
 			for index := start; index < start+groupSize; index++ {
-				view.PrefetchKey(positions[index], hashes[index])
-			}
-			for index := start; index < start+groupSize; index++ {
-				if view.MayContain(positions[index], hashes[index]) {
+				if view.MayContain(keys[index].Position, keys[index].Hash) {
 					positiveCount++
 				}
 			}

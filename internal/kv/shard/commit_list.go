@@ -14,7 +14,7 @@ func (l *leader) commitListed(r *request) {
 	for index := range commits.Len() {
 		if index%mvcc.GroupSize == 0 {
 			l.limitEntrySize()
-			l.evaluator.PrefetchListed(commits, index, arePrimaries)
+			l.evaluator.PrefetchListed(commits, index)
 		}
 		commit := commits.Get(index)
 		if lock := l.evaluator.FindListed(commit, arePrimaries); lock != nil {
@@ -29,7 +29,7 @@ func (l *leader) commitListed(r *request) {
 func (l *leader) commitListedLock(lock *mvcc.Lock, commit kv.ListedCommit) {
 	if lock.NeedsHistoryToCommit() {
 		byKey := request{Command: kv.Command{Op: kv.OpCommitSecondary, CommitTS: commit.CommitTS}}
-		byKey.Key, byKey.StartTS = lock.Key, lock.StartTS
+		byKey.Key, byKey.StartTS = lock.GetKey(), lock.StartTS
 		l.handleRequest(&byKey)
 		return
 	}

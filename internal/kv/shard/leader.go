@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/prefetch"
 	"github.com/jorvik-market/jorvik/internal/base/wire"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/kv/mvcc"
@@ -17,6 +18,8 @@ const (
 	// A leader with more than maxClients forgets those idle for clientIdleTimeout.
 	maxClients        = 4096
 	clientIdleTimeout = 30 * time.Second
+	// groupPrefetchSize is about the size of a group of prewrites.
+	groupPrefetchSize = 96 * mvcc.GroupSize
 )
 
 // leader evaluates a shard's commands for one leadership.
@@ -126,6 +129,7 @@ func (l *leader) handleGroup(from client, reader *wire.Reader) (urgentCount int)
 	var commands [mvcc.GroupSize]*kv.Command
 	var hashes [mvcc.GroupSize]uint64
 	count := 0
+	prefetch.Span(reader.Peek(min(reader.Len(), groupPrefetchSize)))
 	for count < len(commands) && reader.Len() > 0 {
 		next := &l.group[count]
 		next.client, next.receivedAt = from, l.now

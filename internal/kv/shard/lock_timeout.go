@@ -29,7 +29,7 @@ type lockTimeouts struct {
 }
 
 // getFor returns the timeout of lock.
-func (t lockTimeouts) getFor(lock *kv.Lock) time.Duration {
+func (t lockTimeouts) getFor(lock *kv.Attempt) time.Duration {
 	if lock.MinCommitTS != 0 {
 		return max(t.fast, getMinimumTimeout(lock.RetryCount))
 	}

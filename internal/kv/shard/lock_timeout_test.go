@@ -45,6 +45,6 @@ func TestOnlyAFastLockGetsTheShorterTimeout(t *testing.T) {
 	for index := range 100 {
 		timeout.add(time.Duration(index)*lifetimeResolution, 0)
 	}
-	require.Equal(t, 450*time.Millisecond, timeout.get(0).getFor(&kv.Lock{Attempt: kv.Attempt{MinCommitTS: 1}}))
-	require.Equal(t, 792*time.Millisecond, timeout.get(0).getFor(&kv.Lock{}))
+	require.Equal(t, 450*time.Millisecond, timeout.get(0).getFor(&kv.Attempt{MinCommitTS: 1}))
+	require.Equal(t, 792*time.Millisecond, timeout.get(0).getFor(&kv.Attempt{}))
 }

@@ -64,7 +64,7 @@ func (l *leader) settleBlockers() {
 	// settleIfStale reports whether younger locks can be stale too.
 	settleIfStale := func(lock *mvcc.Lock) bool {
 		age := l.now - lock.GrantedAt
-		if age >= timeouts.getFor(&lock.Lock) {
+		if age >= timeouts.getFor(&lock.Attempt) {
 			l.settleLock(lock)
 		}
 		return age >= timeouts.fast
@@ -111,7 +111,7 @@ func (l *leader) hasExpiredValue(lock *mvcc.Lock) bool {
 	if !lock.IsFastPrimary() || l.machine.GetExpiry == nil {
 		return false
 	}
-	expiry, isPending := l.machine.GetExpiry(lock.Key, lock.Value, lock.MinCommitTS)
+	expiry, isPending := l.machine.GetExpiry(lock.GetKey(), lock.Decode().Value, lock.MinCommitTS)
 	return isPending && l.now-lock.GrantedAt >= expiry.Time().Sub(lock.MinCommitTS.Time())
 }
 
@@ -128,14 +128,14 @@ func (l *leader) settleLock(lock *mvcc.Lock) {
 	}
 	lock.IsSettling = true
 	l.settlingCount++
-	resolver, key, startTS, isFastPrimary := l.machine.service.config.Resolver, lock.Key, lock.StartTS, lock.IsFastPrimary()
+	resolver, key, startTS, isFastPrimary := l.machine.service.config.Resolver, lock.GetKey(), lock.StartTS, lock.IsFastPrimary()
 	done := func(settlement kv.Settlement, err error) {
 		settle := request{Command: kv.Command{Op: chooseSettlement(isFastPrimary, settlement), CommitTS: settlement.CommitTS}}
 		settle.Key, settle.StartTS, settle.Value = key, startTS, settlement.Fence
 		l.post(func() { l.finishSettlement(&settle, err) })
 	}
 	if isFastPrimary {
-		resolver.RecoverAttempt(lock.Lock, done)
+		resolver.RecoverAttempt(lock.Decode(), done)
 	} else {
 		resolver.ResolveLock(lock.GetPrimary(), startTS, func(commitTS keyspace.Timestamp, err error) {
 			done(kv.Settlement{CommitTS: commitTS}, err)
