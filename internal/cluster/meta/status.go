@@ -2,10 +2,12 @@ package meta
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"sync"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/cluster/directory"
 	"github.com/jorvik-market/jorvik/internal/cluster/placement"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
@@ -98,7 +100,7 @@ func (l *leader) getStatus() Status {
 		if led := l.findLeadership(record); led != nil {
 			shard.SizeBytes = led.SizeBytes
 		} else {
-			shard.BlockingError = l.findBlockingError(record.Descriptor)
+			shard.BlockingError = l.findBlockingError(record)
 		}
 		for _, member := range shard.Replicas {
 			replicaCounts[member.NodeID]++
@@ -137,15 +139,23 @@ func (l *leader) getStatus() Status {
 }
 
 // findBlockingError returns the first blocking error that a live member reports, or an empty string.
-func (l *leader) findBlockingError(shard keyspace.Descriptor) string {
+// A shard that has lost every replica has none to report that, so the error comes from here.
+func (l *leader) findBlockingError(shard *directory.Record) string {
+	absentCount := 0
 	for _, member := range shard.Replicas {
-		if s := l.sessions[member.Address]; l.isLive(s) {
-			if hosted := s.findReplica(shard.ID); hosted != nil && hosted.BlockingError != "" {
+		if s := l.sessions[member.Address]; l.isLive(s) && s.reportVersion != 0 {
+			if hosted := s.findReplica(shard.ID); hosted == nil {
+				absentCount++
+			} else if hosted.BlockingError != "" {
 				return hosted.BlockingError
 			}
 		}
 	}
-	return ""
+	if shard.Term == 0 || absentCount < len(shard.Replicas) {
+		return ""
+	}
+	return fmt.Sprintf("none of the servers at %v has its replica, so their directories are empty or older than the shard; "+
+		"bring back a disk that has the shard, or restore a backup into a new cluster", keyspace.ListAddresses(shard.Replicas))
 }
 
 // findUnlistedBlockingErrors returns a blocking error that a live node reports for each shard that the directory lacks.

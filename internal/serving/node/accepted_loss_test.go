@@ -12,6 +12,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/cluster/admin"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
+	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
 // declareLost runs the command through every server. If the cluster gets a new ID, it gives that to the gateway.
@@ -200,6 +201,24 @@ func TestAcceptedLossChangesNothingWhileARangeHasNoStore(t *testing.T) {
 		c.requireAcceptedLoss(lost[1:]...)
 		c.waitUntilHealthy()
 		c.requireRows()
+	})
+}
+
+func TestStatusNamesTheRemedyForAShardWithoutAnyReplica(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		c.bootstrap(6)
+		status := c.getStatus()
+		index := slices.IndexFunc(status.Shards, func(shard meta.ShardStatus) bool {
+			return !slices.Contains(keyspace.ListAddresses(status.Meta.Replicas), shard.Leader)
+		})
+		for _, member := range status.Shards[index].Replicas {
+			s := c.findServer(member.Address)
+			s.Kill()
+			s.ReplaceDisk(simenv.NewDisk())
+			c.start(s)
+		}
+		c.RunFor(5 * time.Second)
+		require.Contains(t, c.getStatus().Shards[index].BlockingError, "bring back a disk that has the shard")
 	})
 }
 
