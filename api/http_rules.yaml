@@ -73,6 +73,8 @@ http:
       get: /v1/status
     - selector: jorvik.v1.AdminService.Backup
       get: /v1/backup
+    - selector: jorvik.v1.AdminService.SummarizeRows
+      get: /v1/rowSummaries
     - selector: jorvik.v1.AdminService.Restore
       post: /v1/backup:restore
       body: "*"

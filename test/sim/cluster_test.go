@@ -15,6 +15,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/cluster/tso"
 	"github.com/jorvik-market/jorvik/internal/kv/txn"
 	"github.com/jorvik-market/jorvik/internal/network/monitor"
+	"github.com/jorvik-market/jorvik/internal/orders/consistency"
 	"github.com/jorvik-market/jorvik/internal/orders/expiry"
 	"github.com/jorvik-market/jorvik/internal/orders/order"
 	"github.com/jorvik-market/jorvik/internal/orders/rules"
@@ -173,7 +174,7 @@ func (c *cluster) startServerWith(s *server, prepare func()) {
 	prepare()
 	opened, err := node.Open(node.Config{
 		FastLayout: rules.FastLayout, AbandonRate: c.scenario.abandonRate, Backups: c.scenario.backups,
-		GetExpiry: schema.GetExpiry, GetResidency: schema.GetResidency,
+		GetExpiry: schema.GetExpiry, GetResidency: schema.GetResidency, SummarizeRows: consistency.SummarizeRows,
 		NewExpirer: func(coordinator *txn.Coordinator, metadata *meta.Client) node.Expirer {
 			return expiry.NewExpirer(process, process.Logger(), coordinator, metadata, c.scenario.maxScanRows)
 		},

@@ -9,12 +9,13 @@
 package jorvikv1
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 )
 
 const (
@@ -560,6 +561,150 @@ func (x *BackupResponse) GetNextPageToken() string {
 	return ""
 }
 
+type SummarizeRowsRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	SnapshotTs     uint64                 `protobuf:"varint,1,opt,name=snapshot_ts,json=snapshotTs,proto3" json:"snapshot_ts,omitempty"` // As in ReadSnapshotRequest. A page_token carries its own snapshot.
+	PageSize       int32                  `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`       // Default 100, at most 10,000.
+	PageToken      string                 `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	PartitionIndex uint32                 `protobuf:"varint,4,opt,name=partition_index,json=partitionIndex,proto3" json:"partition_index,omitempty"` // As in ListOrdersRequest.
+	PartitionCount uint32                 `protobuf:"varint,5,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
+	Seed           uint64                 `protobuf:"varint,6,opt,name=seed,proto3" json:"seed,omitempty"` // Required. Random, and the same in all calls of one audit.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *SummarizeRowsRequest) Reset() {
+	*x = SummarizeRowsRequest{}
+	mi := &file_jorvik_v1_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SummarizeRowsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SummarizeRowsRequest) ProtoMessage() {}
+
+func (x *SummarizeRowsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_jorvik_v1_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SummarizeRowsRequest.ProtoReflect.Descriptor instead.
+func (*SummarizeRowsRequest) Descriptor() ([]byte, []int) {
+	return file_jorvik_v1_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SummarizeRowsRequest) GetSnapshotTs() uint64 {
+	if x != nil {
+		return x.SnapshotTs
+	}
+	return 0
+}
+
+func (x *SummarizeRowsRequest) GetPageSize() int32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *SummarizeRowsRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+func (x *SummarizeRowsRequest) GetPartitionIndex() uint32 {
+	if x != nil {
+		return x.PartitionIndex
+	}
+	return 0
+}
+
+func (x *SummarizeRowsRequest) GetPartitionCount() uint32 {
+	if x != nil {
+		return x.PartitionCount
+	}
+	return 0
+}
+
+func (x *SummarizeRowsRequest) GetSeed() uint64 {
+	if x != nil {
+		return x.Seed
+	}
+	return 0
+}
+
+type SummarizeRowsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SnapshotTs    uint64                 `protobuf:"varint,1,opt,name=snapshot_ts,json=snapshotTs,proto3" json:"snapshot_ts,omitempty"`
+	Summaries     [][]byte               `protobuf:"bytes,2,rep,name=summaries,proto3" json:"summaries,omitempty"`                                // Opaque. Each covers up to 4,096 rows.
+	NextPageToken string                 `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"` // Empty on the last page.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SummarizeRowsResponse) Reset() {
+	*x = SummarizeRowsResponse{}
+	mi := &file_jorvik_v1_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SummarizeRowsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SummarizeRowsResponse) ProtoMessage() {}
+
+func (x *SummarizeRowsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_jorvik_v1_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SummarizeRowsResponse.ProtoReflect.Descriptor instead.
+func (*SummarizeRowsResponse) Descriptor() ([]byte, []int) {
+	return file_jorvik_v1_admin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SummarizeRowsResponse) GetSnapshotTs() uint64 {
+	if x != nil {
+		return x.SnapshotTs
+	}
+	return 0
+}
+
+func (x *SummarizeRowsResponse) GetSummaries() [][]byte {
+	if x != nil {
+		return x.Summaries
+	}
+	return nil
+}
+
+func (x *SummarizeRowsResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
 type RestoreRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	SnapshotTs uint64                 `protobuf:"varint,1,opt,name=snapshot_ts,json=snapshotTs,proto3" json:"snapshot_ts,omitempty"` // Of the backup.
@@ -578,7 +723,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_jorvik_v1_admin_proto_msgTypes[6]
+	mi := &file_jorvik_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -590,7 +735,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_admin_proto_msgTypes[6]
+	mi := &file_jorvik_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -603,7 +748,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_jorvik_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RestoreRequest) GetSnapshotTs() uint64 {
@@ -649,7 +794,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_jorvik_v1_admin_proto_msgTypes[7]
+	mi := &file_jorvik_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +806,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_admin_proto_msgTypes[7]
+	mi := &file_jorvik_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +819,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_jorvik_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 type ResumeExpiryRequest struct {
@@ -685,7 +830,7 @@ type ResumeExpiryRequest struct {
 
 func (x *ResumeExpiryRequest) Reset() {
 	*x = ResumeExpiryRequest{}
-	mi := &file_jorvik_v1_admin_proto_msgTypes[8]
+	mi := &file_jorvik_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +842,7 @@ func (x *ResumeExpiryRequest) String() string {
 func (*ResumeExpiryRequest) ProtoMessage() {}
 
 func (x *ResumeExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_admin_proto_msgTypes[8]
+	mi := &file_jorvik_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +855,7 @@ func (x *ResumeExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeExpiryRequest.ProtoReflect.Descriptor instead.
 func (*ResumeExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_jorvik_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 type ResumeExpiryResponse struct {
@@ -723,7 +868,7 @@ type ResumeExpiryResponse struct {
 
 func (x *ResumeExpiryResponse) Reset() {
 	*x = ResumeExpiryResponse{}
-	mi := &file_jorvik_v1_admin_proto_msgTypes[9]
+	mi := &file_jorvik_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +880,7 @@ func (x *ResumeExpiryResponse) String() string {
 func (*ResumeExpiryResponse) ProtoMessage() {}
 
 func (x *ResumeExpiryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_admin_proto_msgTypes[9]
+	mi := &file_jorvik_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +893,7 @@ func (x *ResumeExpiryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeExpiryResponse.ProtoReflect.Descriptor instead.
 func (*ResumeExpiryResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_jorvik_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ResumeExpiryResponse) GetCommitTs() uint64 {
@@ -768,7 +913,7 @@ type StartContinuousBackupRequest struct {
 
 func (x *StartContinuousBackupRequest) Reset() {
 	*x = StartContinuousBackupRequest{}
-	mi := &file_jorvik_v1_admin_proto_msgTypes[10]
+	mi := &file_jorvik_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +925,7 @@ func (x *StartContinuousBackupRequest) String() string {
 func (*StartContinuousBackupRequest) ProtoMessage() {}
 
 func (x *StartContinuousBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_admin_proto_msgTypes[10]
+	mi := &file_jorvik_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +938,7 @@ func (x *StartContinuousBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartContinuousBackupRequest.ProtoReflect.Descriptor instead.
 func (*StartContinuousBackupRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_jorvik_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StartContinuousBackupRequest) GetUrl() string {
@@ -819,7 +964,7 @@ type StartContinuousBackupResponse struct {
 
 func (x *StartContinuousBackupResponse) Reset() {
 	*x = StartContinuousBackupResponse{}
-	mi := &file_jorvik_v1_admin_proto_msgTypes[11]
+	mi := &file_jorvik_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -831,7 +976,7 @@ func (x *StartContinuousBackupResponse) String() string {
 func (*StartContinuousBackupResponse) ProtoMessage() {}
 
 func (x *StartContinuousBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_admin_proto_msgTypes[11]
+	mi := &file_jorvik_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -844,7 +989,7 @@ func (x *StartContinuousBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartContinuousBackupResponse.ProtoReflect.Descriptor instead.
 func (*StartContinuousBackupResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_jorvik_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StartContinuousBackupResponse) GetBackup() *ContinuousBackup {
@@ -862,7 +1007,7 @@ type GetContinuousBackupRequest struct {
 
 func (x *GetContinuousBackupRequest) Reset() {
 	*x = GetContinuousBackupRequest{}
-	mi := &file_jorvik_v1_admin_proto_msgTypes[12]
+	mi := &file_jorvik_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +1019,7 @@ func (x *GetContinuousBackupRequest) String() string {
 func (*GetContinuousBackupRequest) ProtoMessage() {}
 
 func (x *GetContinuousBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_admin_proto_msgTypes[12]
+	mi := &file_jorvik_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +1032,7 @@ func (x *GetContinuousBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetContinuousBackupRequest.ProtoReflect.Descriptor instead.
 func (*GetContinuousBackupRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_jorvik_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 type StopContinuousBackupRequest struct {
@@ -898,7 +1043,7 @@ type StopContinuousBackupRequest struct {
 
 func (x *StopContinuousBackupRequest) Reset() {
 	*x = StopContinuousBackupRequest{}
-	mi := &file_jorvik_v1_admin_proto_msgTypes[13]
+	mi := &file_jorvik_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +1055,7 @@ func (x *StopContinuousBackupRequest) String() string {
 func (*StopContinuousBackupRequest) ProtoMessage() {}
 
 func (x *StopContinuousBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_admin_proto_msgTypes[13]
+	mi := &file_jorvik_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +1068,7 @@ func (x *StopContinuousBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopContinuousBackupRequest.ProtoReflect.Descriptor instead.
 func (*StopContinuousBackupRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_jorvik_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 type StopContinuousBackupResponse struct {
@@ -935,7 +1080,7 @@ type StopContinuousBackupResponse struct {
 
 func (x *StopContinuousBackupResponse) Reset() {
 	*x = StopContinuousBackupResponse{}
-	mi := &file_jorvik_v1_admin_proto_msgTypes[14]
+	mi := &file_jorvik_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1092,7 @@ func (x *StopContinuousBackupResponse) String() string {
 func (*StopContinuousBackupResponse) ProtoMessage() {}
 
 func (x *StopContinuousBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_admin_proto_msgTypes[14]
+	mi := &file_jorvik_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1105,7 @@ func (x *StopContinuousBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopContinuousBackupResponse.ProtoReflect.Descriptor instead.
 func (*StopContinuousBackupResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_jorvik_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StopContinuousBackupResponse) GetBackup() *ContinuousBackup {
@@ -987,7 +1132,7 @@ type ContinuousBackup struct {
 
 func (x *ContinuousBackup) Reset() {
 	*x = ContinuousBackup{}
-	mi := &file_jorvik_v1_admin_proto_msgTypes[15]
+	mi := &file_jorvik_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1144,7 @@ func (x *ContinuousBackup) String() string {
 func (*ContinuousBackup) ProtoMessage() {}
 
 func (x *ContinuousBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_admin_proto_msgTypes[15]
+	mi := &file_jorvik_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1157,7 @@ func (x *ContinuousBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContinuousBackup.ProtoReflect.Descriptor instead.
 func (*ContinuousBackup) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_jorvik_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ContinuousBackup) GetUrl() string {
@@ -1085,7 +1230,7 @@ type RestoreContinuousBackupRequest struct {
 
 func (x *RestoreContinuousBackupRequest) Reset() {
 	*x = RestoreContinuousBackupRequest{}
-	mi := &file_jorvik_v1_admin_proto_msgTypes[16]
+	mi := &file_jorvik_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1242,7 @@ func (x *RestoreContinuousBackupRequest) String() string {
 func (*RestoreContinuousBackupRequest) ProtoMessage() {}
 
 func (x *RestoreContinuousBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_admin_proto_msgTypes[16]
+	mi := &file_jorvik_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1255,7 @@ func (x *RestoreContinuousBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreContinuousBackupRequest.ProtoReflect.Descriptor instead.
 func (*RestoreContinuousBackupRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_jorvik_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RestoreContinuousBackupRequest) GetRequestId() uint64 {
@@ -1164,7 +1309,7 @@ type RestoreContinuousBackupResponse struct {
 
 func (x *RestoreContinuousBackupResponse) Reset() {
 	*x = RestoreContinuousBackupResponse{}
-	mi := &file_jorvik_v1_admin_proto_msgTypes[17]
+	mi := &file_jorvik_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1321,7 @@ func (x *RestoreContinuousBackupResponse) String() string {
 func (*RestoreContinuousBackupResponse) ProtoMessage() {}
 
 func (x *RestoreContinuousBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_admin_proto_msgTypes[17]
+	mi := &file_jorvik_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1334,7 @@ func (x *RestoreContinuousBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreContinuousBackupResponse.ProtoReflect.Descriptor instead.
 func (*RestoreContinuousBackupResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_jorvik_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RestoreContinuousBackupResponse) GetSnapshotTs() uint64 {
@@ -1303,6 +1448,20 @@ const file_jorvik_v1_admin_proto_rawDesc = "" +
 	"\vsnapshot_ts\x18\x01 \x01(\x04R\n" +
 	"snapshotTs\x12\x12\n" +
 	"\x04rows\x18\x02 \x03(\fR\x04rows\x12&\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xd9\x01\n" +
+	"\x14SummarizeRowsRequest\x12\x1f\n" +
+	"\vsnapshot_ts\x18\x01 \x01(\x04R\n" +
+	"snapshotTs\x12\x1b\n" +
+	"\tpage_size\x18\x02 \x01(\x05R\bpageSize\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\x12'\n" +
+	"\x0fpartition_index\x18\x04 \x01(\rR\x0epartitionIndex\x12'\n" +
+	"\x0fpartition_count\x18\x05 \x01(\rR\x0epartitionCount\x12\x12\n" +
+	"\x04seed\x18\x06 \x01(\x04R\x04seed\"~\n" +
+	"\x15SummarizeRowsResponse\x12\x1f\n" +
+	"\vsnapshot_ts\x18\x01 \x01(\x04R\n" +
+	"snapshotTs\x12\x1c\n" +
+	"\tsummaries\x18\x02 \x03(\fR\tsummaries\x12&\n" +
 	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xce\x01\n" +
 	"\x0eRestoreRequest\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x01 \x01(\x04R\n" +
@@ -1355,10 +1514,11 @@ const file_jorvik_v1_admin_proto_rawDesc = "" +
 	"rangeCount\x120\n" +
 	"\x14restored_range_count\x18\x05 \x01(\x05R\x12restoredRangeCount\x12\x1b\n" +
 	"\trow_count\x18\x06 \x01(\x03R\browCount\x120\n" +
-	"\x14suspended_hold_count\x18\a \x01(\x03R\x12suspendedHoldCount2\xca\x05\n" +
+	"\x14suspended_hold_count\x18\a \x01(\x03R\x12suspendedHoldCount2\x9e\x06\n" +
 	"\fAdminService\x12F\n" +
 	"\tGetStatus\x12\x1b.jorvik.v1.GetStatusRequest\x1a\x1c.jorvik.v1.GetStatusResponse\x12=\n" +
-	"\x06Backup\x12\x18.jorvik.v1.BackupRequest\x1a\x19.jorvik.v1.BackupResponse\x12@\n" +
+	"\x06Backup\x12\x18.jorvik.v1.BackupRequest\x1a\x19.jorvik.v1.BackupResponse\x12R\n" +
+	"\rSummarizeRows\x12\x1f.jorvik.v1.SummarizeRowsRequest\x1a .jorvik.v1.SummarizeRowsResponse\x12@\n" +
 	"\aRestore\x12\x19.jorvik.v1.RestoreRequest\x1a\x1a.jorvik.v1.RestoreResponse\x12j\n" +
 	"\x15StartContinuousBackup\x12'.jorvik.v1.StartContinuousBackupRequest\x1a(.jorvik.v1.StartContinuousBackupResponse\x12Y\n" +
 	"\x13GetContinuousBackup\x12%.jorvik.v1.GetContinuousBackupRequest\x1a\x1b.jorvik.v1.ContinuousBackup\x12g\n" +
@@ -1378,7 +1538,7 @@ func file_jorvik_v1_admin_proto_rawDescGZIP() []byte {
 	return file_jorvik_v1_admin_proto_rawDescData
 }
 
-var file_jorvik_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_jorvik_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_jorvik_v1_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),                // 0: jorvik.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),               // 1: jorvik.v1.GetStatusResponse
@@ -1386,47 +1546,51 @@ var file_jorvik_v1_admin_proto_goTypes = []any{
 	(*ShardStatus)(nil),                     // 3: jorvik.v1.ShardStatus
 	(*BackupRequest)(nil),                   // 4: jorvik.v1.BackupRequest
 	(*BackupResponse)(nil),                  // 5: jorvik.v1.BackupResponse
-	(*RestoreRequest)(nil),                  // 6: jorvik.v1.RestoreRequest
-	(*RestoreResponse)(nil),                 // 7: jorvik.v1.RestoreResponse
-	(*ResumeExpiryRequest)(nil),             // 8: jorvik.v1.ResumeExpiryRequest
-	(*ResumeExpiryResponse)(nil),            // 9: jorvik.v1.ResumeExpiryResponse
-	(*StartContinuousBackupRequest)(nil),    // 10: jorvik.v1.StartContinuousBackupRequest
-	(*StartContinuousBackupResponse)(nil),   // 11: jorvik.v1.StartContinuousBackupResponse
-	(*GetContinuousBackupRequest)(nil),      // 12: jorvik.v1.GetContinuousBackupRequest
-	(*StopContinuousBackupRequest)(nil),     // 13: jorvik.v1.StopContinuousBackupRequest
-	(*StopContinuousBackupResponse)(nil),    // 14: jorvik.v1.StopContinuousBackupResponse
-	(*ContinuousBackup)(nil),                // 15: jorvik.v1.ContinuousBackup
-	(*RestoreContinuousBackupRequest)(nil),  // 16: jorvik.v1.RestoreContinuousBackupRequest
-	(*RestoreContinuousBackupResponse)(nil), // 17: jorvik.v1.RestoreContinuousBackupResponse
-	(*timestamppb.Timestamp)(nil),           // 18: google.protobuf.Timestamp
+	(*SummarizeRowsRequest)(nil),            // 6: jorvik.v1.SummarizeRowsRequest
+	(*SummarizeRowsResponse)(nil),           // 7: jorvik.v1.SummarizeRowsResponse
+	(*RestoreRequest)(nil),                  // 8: jorvik.v1.RestoreRequest
+	(*RestoreResponse)(nil),                 // 9: jorvik.v1.RestoreResponse
+	(*ResumeExpiryRequest)(nil),             // 10: jorvik.v1.ResumeExpiryRequest
+	(*ResumeExpiryResponse)(nil),            // 11: jorvik.v1.ResumeExpiryResponse
+	(*StartContinuousBackupRequest)(nil),    // 12: jorvik.v1.StartContinuousBackupRequest
+	(*StartContinuousBackupResponse)(nil),   // 13: jorvik.v1.StartContinuousBackupResponse
+	(*GetContinuousBackupRequest)(nil),      // 14: jorvik.v1.GetContinuousBackupRequest
+	(*StopContinuousBackupRequest)(nil),     // 15: jorvik.v1.StopContinuousBackupRequest
+	(*StopContinuousBackupResponse)(nil),    // 16: jorvik.v1.StopContinuousBackupResponse
+	(*ContinuousBackup)(nil),                // 17: jorvik.v1.ContinuousBackup
+	(*RestoreContinuousBackupRequest)(nil),  // 18: jorvik.v1.RestoreContinuousBackupRequest
+	(*RestoreContinuousBackupResponse)(nil), // 19: jorvik.v1.RestoreContinuousBackupResponse
+	(*timestamppb.Timestamp)(nil),           // 20: google.protobuf.Timestamp
 }
 var file_jorvik_v1_admin_proto_depIdxs = []int32{
 	2,  // 0: jorvik.v1.GetStatusResponse.nodes:type_name -> jorvik.v1.NodeStatus
 	3,  // 1: jorvik.v1.GetStatusResponse.shards:type_name -> jorvik.v1.ShardStatus
-	15, // 2: jorvik.v1.StartContinuousBackupResponse.backup:type_name -> jorvik.v1.ContinuousBackup
-	15, // 3: jorvik.v1.StopContinuousBackupResponse.backup:type_name -> jorvik.v1.ContinuousBackup
-	18, // 4: jorvik.v1.ContinuousBackup.recoverable_from:type_name -> google.protobuf.Timestamp
-	18, // 5: jorvik.v1.ContinuousBackup.recoverable_until:type_name -> google.protobuf.Timestamp
-	18, // 6: jorvik.v1.RestoreContinuousBackupRequest.until:type_name -> google.protobuf.Timestamp
-	18, // 7: jorvik.v1.RestoreContinuousBackupResponse.snapshot_time:type_name -> google.protobuf.Timestamp
+	17, // 2: jorvik.v1.StartContinuousBackupResponse.backup:type_name -> jorvik.v1.ContinuousBackup
+	17, // 3: jorvik.v1.StopContinuousBackupResponse.backup:type_name -> jorvik.v1.ContinuousBackup
+	20, // 4: jorvik.v1.ContinuousBackup.recoverable_from:type_name -> google.protobuf.Timestamp
+	20, // 5: jorvik.v1.ContinuousBackup.recoverable_until:type_name -> google.protobuf.Timestamp
+	20, // 6: jorvik.v1.RestoreContinuousBackupRequest.until:type_name -> google.protobuf.Timestamp
+	20, // 7: jorvik.v1.RestoreContinuousBackupResponse.snapshot_time:type_name -> google.protobuf.Timestamp
 	0,  // 8: jorvik.v1.AdminService.GetStatus:input_type -> jorvik.v1.GetStatusRequest
 	4,  // 9: jorvik.v1.AdminService.Backup:input_type -> jorvik.v1.BackupRequest
-	6,  // 10: jorvik.v1.AdminService.Restore:input_type -> jorvik.v1.RestoreRequest
-	10, // 11: jorvik.v1.AdminService.StartContinuousBackup:input_type -> jorvik.v1.StartContinuousBackupRequest
-	12, // 12: jorvik.v1.AdminService.GetContinuousBackup:input_type -> jorvik.v1.GetContinuousBackupRequest
-	13, // 13: jorvik.v1.AdminService.StopContinuousBackup:input_type -> jorvik.v1.StopContinuousBackupRequest
-	16, // 14: jorvik.v1.AdminService.RestoreContinuousBackup:input_type -> jorvik.v1.RestoreContinuousBackupRequest
-	8,  // 15: jorvik.v1.AdminService.ResumeExpiry:input_type -> jorvik.v1.ResumeExpiryRequest
-	1,  // 16: jorvik.v1.AdminService.GetStatus:output_type -> jorvik.v1.GetStatusResponse
-	5,  // 17: jorvik.v1.AdminService.Backup:output_type -> jorvik.v1.BackupResponse
-	7,  // 18: jorvik.v1.AdminService.Restore:output_type -> jorvik.v1.RestoreResponse
-	11, // 19: jorvik.v1.AdminService.StartContinuousBackup:output_type -> jorvik.v1.StartContinuousBackupResponse
-	15, // 20: jorvik.v1.AdminService.GetContinuousBackup:output_type -> jorvik.v1.ContinuousBackup
-	14, // 21: jorvik.v1.AdminService.StopContinuousBackup:output_type -> jorvik.v1.StopContinuousBackupResponse
-	17, // 22: jorvik.v1.AdminService.RestoreContinuousBackup:output_type -> jorvik.v1.RestoreContinuousBackupResponse
-	9,  // 23: jorvik.v1.AdminService.ResumeExpiry:output_type -> jorvik.v1.ResumeExpiryResponse
-	16, // [16:24] is the sub-list for method output_type
-	8,  // [8:16] is the sub-list for method input_type
+	6,  // 10: jorvik.v1.AdminService.SummarizeRows:input_type -> jorvik.v1.SummarizeRowsRequest
+	8,  // 11: jorvik.v1.AdminService.Restore:input_type -> jorvik.v1.RestoreRequest
+	12, // 12: jorvik.v1.AdminService.StartContinuousBackup:input_type -> jorvik.v1.StartContinuousBackupRequest
+	14, // 13: jorvik.v1.AdminService.GetContinuousBackup:input_type -> jorvik.v1.GetContinuousBackupRequest
+	15, // 14: jorvik.v1.AdminService.StopContinuousBackup:input_type -> jorvik.v1.StopContinuousBackupRequest
+	18, // 15: jorvik.v1.AdminService.RestoreContinuousBackup:input_type -> jorvik.v1.RestoreContinuousBackupRequest
+	10, // 16: jorvik.v1.AdminService.ResumeExpiry:input_type -> jorvik.v1.ResumeExpiryRequest
+	1,  // 17: jorvik.v1.AdminService.GetStatus:output_type -> jorvik.v1.GetStatusResponse
+	5,  // 18: jorvik.v1.AdminService.Backup:output_type -> jorvik.v1.BackupResponse
+	7,  // 19: jorvik.v1.AdminService.SummarizeRows:output_type -> jorvik.v1.SummarizeRowsResponse
+	9,  // 20: jorvik.v1.AdminService.Restore:output_type -> jorvik.v1.RestoreResponse
+	13, // 21: jorvik.v1.AdminService.StartContinuousBackup:output_type -> jorvik.v1.StartContinuousBackupResponse
+	17, // 22: jorvik.v1.AdminService.GetContinuousBackup:output_type -> jorvik.v1.ContinuousBackup
+	16, // 23: jorvik.v1.AdminService.StopContinuousBackup:output_type -> jorvik.v1.StopContinuousBackupResponse
+	19, // 24: jorvik.v1.AdminService.RestoreContinuousBackup:output_type -> jorvik.v1.RestoreContinuousBackupResponse
+	11, // 25: jorvik.v1.AdminService.ResumeExpiry:output_type -> jorvik.v1.ResumeExpiryResponse
+	17, // [17:26] is the sub-list for method output_type
+	8,  // [8:17] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
@@ -1437,14 +1601,14 @@ func file_jorvik_v1_admin_proto_init() {
 	if File_jorvik_v1_admin_proto != nil {
 		return
 	}
-	file_jorvik_v1_admin_proto_msgTypes[6].OneofWrappers = []any{}
+	file_jorvik_v1_admin_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jorvik_v1_admin_proto_rawDesc), len(file_jorvik_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -10,6 +10,7 @@ package jorvikv1
 
 import (
 	context "context"
+
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
 	status "google.golang.org/grpc/status"
@@ -23,6 +24,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	AdminService_GetStatus_FullMethodName               = "/jorvik.v1.AdminService/GetStatus"
 	AdminService_Backup_FullMethodName                  = "/jorvik.v1.AdminService/Backup"
+	AdminService_SummarizeRows_FullMethodName           = "/jorvik.v1.AdminService/SummarizeRows"
 	AdminService_Restore_FullMethodName                 = "/jorvik.v1.AdminService/Restore"
 	AdminService_StartContinuousBackup_FullMethodName   = "/jorvik.v1.AdminService/StartContinuousBackup"
 	AdminService_GetContinuousBackup_FullMethodName     = "/jorvik.v1.AdminService/GetContinuousBackup"
@@ -42,6 +44,9 @@ type AdminServiceClient interface {
 	// Backup pages through every row of one snapshot, including the outcomes of rejected and aborted
 	// orders. A page may be short or empty before the last one. It needs the admin role.
 	Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (*BackupResponse, error)
+	// SummarizeRows pages through the results of the servers' checks of one snapshot, which `jorvik audit` of the
+	// same release adds up. A page may be short or empty before the last one. It needs the admin role.
+	SummarizeRows(ctx context.Context, in *SummarizeRowsRequest, opts ...grpc.CallOption) (*SummarizeRowsResponse, error)
 	// Restore writes rows of a backup. The first call needs an empty cluster, and every later call
 	// the same snapshot_ts; otherwise it gives FAILED_PRECONDITION. Calls may be repeated, and may
 	// run concurrently. From `jorvik init --for-restore`, or else from the first call, until a call
@@ -91,6 +96,16 @@ func (c *adminServiceClient) Backup(ctx context.Context, in *BackupRequest, opts
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(BackupResponse)
 	err := c.cc.Invoke(ctx, AdminService_Backup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminServiceClient) SummarizeRows(ctx context.Context, in *SummarizeRowsRequest, opts ...grpc.CallOption) (*SummarizeRowsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SummarizeRowsResponse)
+	err := c.cc.Invoke(ctx, AdminService_SummarizeRows_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -168,6 +183,9 @@ type AdminServiceServer interface {
 	// Backup pages through every row of one snapshot, including the outcomes of rejected and aborted
 	// orders. A page may be short or empty before the last one. It needs the admin role.
 	Backup(context.Context, *BackupRequest) (*BackupResponse, error)
+	// SummarizeRows pages through the results of the servers' checks of one snapshot, which `jorvik audit` of the
+	// same release adds up. A page may be short or empty before the last one. It needs the admin role.
+	SummarizeRows(context.Context, *SummarizeRowsRequest) (*SummarizeRowsResponse, error)
 	// Restore writes rows of a backup. The first call needs an empty cluster, and every later call
 	// the same snapshot_ts; otherwise it gives FAILED_PRECONDITION. Calls may be repeated, and may
 	// run concurrently. From `jorvik init --for-restore`, or else from the first call, until a call
@@ -208,6 +226,9 @@ func (UnimplementedAdminServiceServer) GetStatus(context.Context, *GetStatusRequ
 }
 func (UnimplementedAdminServiceServer) Backup(context.Context, *BackupRequest) (*BackupResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Backup not implemented")
+}
+func (UnimplementedAdminServiceServer) SummarizeRows(context.Context, *SummarizeRowsRequest) (*SummarizeRowsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SummarizeRows not implemented")
 }
 func (UnimplementedAdminServiceServer) Restore(context.Context, *RestoreRequest) (*RestoreResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Restore not implemented")
@@ -280,6 +301,24 @@ func _AdminService_Backup_Handler(srv interface{}, ctx context.Context, dec func
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServiceServer).Backup(ctx, req.(*BackupRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _AdminService_SummarizeRows_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SummarizeRowsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).SummarizeRows(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_SummarizeRows_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).SummarizeRows(ctx, req.(*SummarizeRowsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -406,6 +445,10 @@ var AdminService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Backup",
 			Handler:    _AdminService_Backup_Handler,
+		},
+		{
+			MethodName: "SummarizeRows",
+			Handler:    _AdminService_SummarizeRows_Handler,
 		},
 		{
 			MethodName: "Restore",

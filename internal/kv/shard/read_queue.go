@@ -171,6 +171,9 @@ func (l *leader) executeScan(r *read) {
 	l.runningScanCount++
 	l.runRead(func() (err error) {
 		reply.Value, reply.CommitTS, err = scanner.Scan(r.StartTS)
+		if seed := r.bounds.Filter.SummarySeed; seed != 0 && err == nil {
+			reply.Value, err = summarizePage(reply.Value, seed, l.machine.service.config.SummarizeRows)
+		}
 		return err
 	}, func(replies *outbox) {
 		l.addReadReply(replies, r, &reply)

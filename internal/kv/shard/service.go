@@ -36,6 +36,8 @@ type Config struct {
 	Network  transport.Network
 	Resolver Resolver
 	Oracle   Oracle
+	// SummarizeRows is required for scans with a SummarySeed.
+	SummarizeRows kv.SummaryFunc
 	// GetResidency, if set, selects the rows of a table that stay in memory, or returns nil for none. They take
 	// within ResidentBudget, and Loop runs the timers that outlive a replica.
 	GetResidency   func(keyspace.Table) kv.ResidencyFunc

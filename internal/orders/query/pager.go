@@ -54,6 +54,8 @@ type listing[T any] struct {
 	keyRange
 	includeFences bool
 	changedAfter  keyspace.Timestamp
+	// summarySeed is the scans' kv.ScanFilter.SummarySeed.
+	summarySeed uint64
 	// decodeElement decodes the element that starts at rows[0]. It returns the
 	// number of rows that it consumed, or 0 if it needs more rows, and whether the
 	// element belongs to the listing.
@@ -218,7 +220,9 @@ func (p *pager[T]) scanRows() {
 	// The limit doubles while the rows scanned so far yield too few elements.
 	limit := min(max(p.pageSize-len(p.elements)+schema.LedgerKeyCount, p.scannedRowCount), flow.MaxScanRows)
 	request := txn.ScanRequest{SnapshotTS: p.snapshotTS, Start: start, End: end, Limit: limit, IncludeFences: p.includeFences}
-	request.Filter.ChangedAfter = p.changedAfter
+	if request.Filter.ChangedAfter = p.changedAfter; p.summarySeed != 0 {
+		request.Filter.SummarySeed, request.Limit = p.summarySeed, flow.MaxScanRows
+	}
 	p.reader.Coordinator.Scan(request, func(result txn.ReadResult) {
 		if result.Err != nil {
 			p.done(page[T]{}, apierror.ConvertError(result.Err))

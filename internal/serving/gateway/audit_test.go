@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"hash/crc32"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"testing"
 
@@ -17,6 +19,7 @@ import (
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/orders/restore"
 	"github.com/jorvik-market/jorvik/internal/orders/schema"
 	"github.com/jorvik-market/jorvik/internal/testkit/freeporttest"
@@ -62,12 +65,14 @@ func (f *fixture) startRowOmittingProxy(omittedRow *atomic.Value) (address strin
 	return listener.Addr().String()
 }
 
-func TestAuditFailsWithoutAnyInternalRow(t *testing.T) {
+func startFixtureWithEveryKindOfRow(t *testing.T) *fixture {
 	f := startFixture(t)
 	f.createCatalog(10, 100)
 	f.createItem("rug", 1)
 	limited, cancelled := newOrder("limited"), newOrder("cancelled")
 	limited.Lines[0].Quantity, limited.Lines[0].PerShopperLimit, cancelled.Lines[0].ItemId = 2, 2, "rug"
+	limited.CouponCode = "audited"
+	callOK(f, f.CreateCoupons, &jorvikv1.CreateCouponsRequest{CouponCodes: []string{"audited"}})
 	require.Equal(t, 2, countCommitted(f.placeOrders([]*jorvikv1.PlaceOrderRequest{limited, cancelled})))
 	callOK(f, f.CancelOrder, &jorvikv1.CancelOrderRequest{OrderId: "cancelled"})
 	callOK(f, f.CaptureOrder, &jorvikv1.CaptureOrderRequest{OrderId: "limited"})
@@ -76,7 +81,11 @@ func TestAuditFailsWithoutAnyInternalRow(t *testing.T) {
 	callOK(f, f.AdjustStock, &jorvikv1.AdjustStockRequest{RequestId: "a1", ItemId: "lamp", Delta: 5})
 	callOK(f, f.AdjustBalance, &jorvikv1.AdjustBalanceRequest{RequestId: "a2", ShopperId: "alice", Delta: -5})
 	callOK(f, f.SetAvailability, &jorvikv1.SetAvailabilityRequest{RequestId: "a3", ItemIds: []string{"rug"}, Paused: new(true)})
+	return f
+}
 
+func TestAuditFailsWithoutAnyInternalRow(t *testing.T) {
+	f := startFixtureWithEveryKindOfRow(t)
 	var omittedRow atomic.Value
 	config := audit.Config{Connection: client.Config{Addresses: []string{f.startRowOmittingProxy(&omittedRow)}}, Concurrency: 1}
 	listViolations := func() []string {
@@ -99,6 +108,49 @@ func TestAuditFailsWithoutAnyInternalRow(t *testing.T) {
 		}
 	}
 	require.Equal(t, map[string]int{"counter": 3, "initial value": 3, "adjustment sum": 2, "adjustment": 2, "purchase count": 1, "refund": 2}, rowCounts)
+}
+
+func (f *fixture) runAudit(runsOnServers bool) *audit.Report {
+	connection := client.Config{Addresses: []string{f.startRowOmittingProxy(new(atomic.Value))}}
+	report, err := audit.Run(f.ctx, audit.Config{Connection: connection, Concurrency: 2, RunsOnServers: runsOnServers})
+	require.NoError(f.t, err)
+	report.SnapshotTS = 0
+	return report
+}
+
+// The first cluster has the whole backup, and each other one lacks a row.
+func TestAuditOnServersFindsWhatTheListingsShow(t *testing.T) {
+	source := startFixtureWithEveryKindOfRow(t)
+	backup := source.readBackup(new(jorvikv1.BackupRequest))
+	var rows [][]byte
+	omittedIndexes := []int{-1}
+	for _, row := range backup.Rows {
+		if encoded, hasData := restore.RemoveRowNumber(keyspace.Timestamp(backup.SnapshotTs), row); hasData {
+			decoded, err := restore.DecodeBackupRow(keyspace.Timestamp(backup.SnapshotTs), encoded)
+			require.NoError(t, err)
+			_, tag, _ := schema.SplitKey(decoded.Key)
+			// The listings fail without an initial value. No rule needs an unredeemed coupon, or the record of an availability.
+			isUnneeded := len(decoded.Value) == 0 && decoded.Kind == kv.RowValue || bytes.HasSuffix(decoded.Key, []byte("a3"))
+			if rows = append(rows, encoded); tag != schema.TagInitial && !isUnneeded {
+				omittedIndexes = append(omittedIndexes, len(rows)-1)
+			}
+		}
+	}
+	require.Len(t, omittedIndexes, 1+15)
+	for _, omittedIndex := range omittedIndexes {
+		t.Run(strconv.Itoa(omittedIndex), func(t *testing.T) {
+			target, restored := startFixture(t), slices.Clone(rows)
+			if omittedIndex >= 0 {
+				restored = slices.Delete(restored, omittedIndex, omittedIndex+1)
+			}
+			callOK(target, target.Restore, &jorvikv1.RestoreRequest{
+				SnapshotTs: backup.SnapshotTs, Rows: restored, FirstRowIndex: new(uint64(0)), RowCount: new(uint64(len(restored))), Finish: true,
+			})
+			actual := target.runAudit(true)
+			require.Equal(t, target.runAudit(false), actual)
+			require.Equal(t, omittedIndex >= 0, len(actual.Violations) > 0)
+		})
+	}
 }
 
 // removeChecksum returns the part of a backup's row that does not depend on the snapshot.

@@ -152,6 +152,10 @@ func (s adminServer) Backup(ctx context.Context, request *jorvikv1.BackupRequest
 	return invokePagedRead(ctx, s.Gateway, security.RoleAdmin, s.orders.Backup, request)
 }
 
+func (s adminServer) SummarizeRows(ctx context.Context, request *jorvikv1.SummarizeRowsRequest) (*jorvikv1.SummarizeRowsResponse, error) {
+	return invokePagedRead(ctx, s.Gateway, security.RoleAdmin, s.orders.SummarizeRows, request)
+}
+
 func (s adminServer) Restore(ctx context.Context, request *jorvikv1.RestoreRequest) (*jorvikv1.RestoreResponse, error) {
 	const restoredRowsPerTransaction = 8 // They take as much memory.
 	weight := len(request.Rows) / restoredRowsPerTransaction

@@ -49,8 +49,9 @@ type Config struct {
 	MemoryBudget int64
 	Meta         meta.Config
 	FastLayout   txn.FastLayout
-	// GetResidency is that of shard.Config.
-	GetResidency func(keyspace.Table) kv.ResidencyFunc
+	// SummarizeRows and GetResidency are those of shard.Config.
+	SummarizeRows kv.SummaryFunc
+	GetResidency  func(keyspace.Table) kv.ResidencyFunc
 	// ResidentBudget lets Engine see what the resident rows take. By default it has the plan's ResidentBytes.
 	ResidentBudget *resident.Budget
 	// If GetExpiry is set, Engine must have the corresponding mvcc.NewCellExpiryFunc, and NewExpirer is required.
@@ -173,7 +174,8 @@ func (n *Node) start(config *Config) error {
 func (n *Node) newShardService(config *Config) *shard.Service {
 	return shard.NewService(shard.Config{
 		Runtime: config.Runtime, Network: n.monitor, Resolver: n.coordinator, Oracle: n.oracle,
-		GetResidency: config.GetResidency, ResidentBudget: cmp.Or(config.ResidentBudget, resident.NewBudget(PlanMemory(config.MemoryBudget).ResidentBytes)), Loop: n.loop,
+		SummarizeRows: config.SummarizeRows,
+		GetResidency:  config.GetResidency, ResidentBudget: cmp.Or(config.ResidentBudget, resident.NewBudget(PlanMemory(config.MemoryBudget).ResidentBytes)), Loop: n.loop,
 		GetExpiry: config.GetExpiry, OnPendingExpiry: func(keys keyspace.Range, isPending bool) { n.expirer.SetPending(keys, isPending) },
 	})
 }

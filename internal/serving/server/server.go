@@ -24,6 +24,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/network/monitor"
 	"github.com/jorvik-market/jorvik/internal/network/security"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
+	"github.com/jorvik-market/jorvik/internal/orders/consistency"
 	"github.com/jorvik-market/jorvik/internal/orders/expiry"
 	"github.com/jorvik-market/jorvik/internal/orders/rules"
 	"github.com/jorvik-market/jorvik/internal/orders/schema"
@@ -124,7 +125,7 @@ func Run(ctx context.Context, config Config) error {
 	})
 
 	running, err := node.Open(node.Config{
-		FastLayout: rules.FastLayout, AbandonRate: config.AbandonRate, Backups: &continuous.Settings{},
+		FastLayout: rules.FastLayout, SummarizeRows: consistency.SummarizeRows, AbandonRate: config.AbandonRate, Backups: &continuous.Settings{},
 		GetExpiry: schema.GetExpiry, GetResidency: schema.GetResidency, ResidentBudget: residentBudget,
 		NewExpirer: func(coordinator *txn.Coordinator, metadata *meta.Client) node.Expirer {
 			return expiry.NewExpirer(runtime, config.Logger, coordinator, metadata, 0)

@@ -16,6 +16,7 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
+	"github.com/jorvik-market/jorvik/internal/orders/consistency"
 	"github.com/jorvik-market/jorvik/internal/testkit/referencestore"
 )
 
@@ -95,7 +96,7 @@ func TestAuditPagesThroughConsistentStore(t *testing.T) {
 	assert.Equal(t, RowCounts{Orders: orderCount, Holds: orderCount, Coupons: orderCount, Items: 1, Accounts: 1}, report.Rows)
 
 	report = auditEdited(t, store, func(page *jorvikv1.ListHoldsResponse) { page.Holds = nil })
-	assert.Len(t, report.Violations, maxNamedViolations)
+	assert.Len(t, report.Violations, consistency.MaxNamedViolations)
 	assert.True(t, report.IsTruncated)
 }
 

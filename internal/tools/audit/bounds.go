@@ -2,32 +2,32 @@ package audit
 
 import (
 	"errors"
+	"fmt"
 	"strconv"
-	"strings"
 
-	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
-	"github.com/jorvik-market/jorvik/internal/orders/schema"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/orders/consistency"
 )
 
 // boundChecker checks the rules that are inequalities, which a sketch of sums cannot express.
 type boundChecker struct {
-	purchases diskGroups[purchaseEntry] // By shopper, sale and item.
-	refunds   diskGroups[refundEntry]   // By commit timestamp, which several refunds may share.
+	purchases diskGroups[consistency.PurchaseEntry] // By shopper, sale and item.
+	refunds   diskGroups[consistency.RefundEntry]   // By commit timestamp, which several refunds may share.
 }
 
-// purchaseEntry is a line of a held or captured order that has a limit.
-type purchaseEntry struct{ Quantity, Limit int64 }
-
-// refundEntry is a refunded order with the hash of its totals or, without OrderID, a refund's record.
-type refundEntry struct{ OrderID, ContentsHash string }
-
-func (b *boundChecker) addRefundedOrder(refunded *jorvikv1.Order) {
-	hash := schema.HashRefundTotals(refunded)
-	b.refunds.addEntry(strconv.FormatUint(refunded.RefundCommitTs, 10), refundEntry{refunded.OrderId, string(hash[:])})
+func (b *boundChecker) AddPurchase(key string, entry consistency.PurchaseEntry) {
+	b.purchases.addEntry(key, entry)
 }
 
-func (b *boundChecker) reportViolations(violations *violationList) error {
-	return errors.Join(b.checkLimits(violations), b.checkRefundRecords(violations))
+func (b *boundChecker) AddRefund(commitTS keyspace.Timestamp, entry consistency.RefundEntry) {
+	b.refunds.addEntry(strconv.FormatUint(uint64(commitTS), 10), entry)
+}
+
+func (b *boundChecker) reportViolations(violations *consistency.ViolationList) error {
+	if err := errors.Join(b.checkLimits(violations), b.checkRefundRecords(violations)); err != nil {
+		return fmt.Errorf("grouping purchases and refunds in TMPDIR: %w", err)
+	}
+	return nil
 }
 
 func (b *boundChecker) closeFiles() {
@@ -35,23 +35,23 @@ func (b *boundChecker) closeFiles() {
 	b.refunds.closeFiles()
 }
 
-func (b *boundChecker) checkLimits(violations *violationList) error {
-	return b.purchases.visitGroups(func(key string, entries []purchaseEntry) {
+func (b *boundChecker) checkLimits(violations *consistency.ViolationList) error {
+	return b.purchases.visitGroups(func(key string, entries []consistency.PurchaseEntry) {
 		var quantity, maxLimit int64
 		for _, entry := range entries {
 			quantity, maxLimit = quantity+entry.Quantity, max(maxLimit, entry.Limit)
 		}
 		if quantity > maxLimit {
-			violations.add("%s: its orders have %d units, but their highest per_shopper_limit is %d", describePurchase(strings.Split(key, separator)), quantity, maxLimit)
+			violations.Add("%s: its orders have %d units, but their highest per_shopper_limit is %d", consistency.DescribePurchaseKey(key), quantity, maxLimit)
 		}
 	})
 }
 
 // checkRefundRecords requires a record of each order's latest refund, and one more if that refund is
 // not the whole. A record has only a hash of its order, so further ones cannot be counted.
-func (b *boundChecker) checkRefundRecords(violations *violationList) error {
+func (b *boundChecker) checkRefundRecords(violations *consistency.ViolationList) error {
 	var earlierRecordCount, expectedEarlierCount int
-	err := b.refunds.visitGroups(func(commitTS string, entries []refundEntry) {
+	err := b.refunds.visitGroups(func(commitTS string, entries []consistency.RefundEntry) {
 		recordCount, hasRecord := 0, map[string]bool{}
 		for _, entry := range entries {
 			if entry.OrderID == "" {
@@ -65,13 +65,13 @@ func (b *boundChecker) checkRefundRecords(violations *violationList) error {
 			}
 		}
 		if orderCount := len(entries) - recordCount; recordCount < orderCount {
-			violations.add("refunds at commit_ts %s: %d records are missing, among those of the orders %q", commitTS, orderCount-recordCount, unmatchedIDs)
+			violations.Add("refunds at commit_ts %s: %d records are missing, among those of the orders %q", commitTS, orderCount-recordCount, unmatchedIDs)
 		} else {
 			earlierRecordCount, expectedEarlierCount = earlierRecordCount+recordCount-orderCount, expectedEarlierCount+len(unmatchedIDs)
 		}
 	})
 	if err == nil && earlierRecordCount < expectedEarlierCount {
-		violations.add("refunds: %d orders have several, but only %d earlier ones have a record", expectedEarlierCount, earlierRecordCount)
+		violations.Add("refunds: %d orders have several, but only %d earlier ones have a record", expectedEarlierCount, earlierRecordCount)
 	}
 	return err
 }

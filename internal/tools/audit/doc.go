@@ -6,6 +6,9 @@
 // at zero if the snapshot is consistent. The hash is seeded at random and odd: one wrong key always
 // leaves its bucket non-zero, and several cancel only by chance.
 //
+// With Config.RunsOnServers, the servers first compute such a sum of their own rows, with one bucket.
+// If it is zero, no row leaves them.
+//
 // Only if a bucket is non-zero is the snapshot scanned again, keeping the keys of those buckets, to
 // name the violations.
 //

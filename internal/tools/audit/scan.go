@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/orders/consistency"
 	"github.com/jorvik-market/jorvik/internal/tools/gatewaypool"
 )
 
@@ -33,35 +34,35 @@ type pageHeader interface {
 }
 
 // pageFunc fetches a page and, if that succeeds, passes its rows to v.
-type pageFunc func(ctx context.Context, gateway *gatewaypool.Gateway, r pageRequest, v *visitor) (pageHeader, error)
+type pageFunc func(ctx context.Context, gateway *gatewaypool.Gateway, r pageRequest, v *consistency.Visitor) (pageHeader, error)
 
 var tables = []struct {
 	name      string
 	visitPage pageFunc
 }{
-	{"orders", func(ctx context.Context, gateway *gatewaypool.Gateway, r pageRequest, v *visitor) (pageHeader, error) {
+	{"orders", func(ctx context.Context, gateway *gatewaypool.Gateway, r pageRequest, v *consistency.Visitor) (pageHeader, error) {
 		page, err := gateway.ListOrders(ctx, &jorvikv1.ListOrdersRequest{SnapshotTs: r.snapshotTS, PageSize: r.size, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count})
-		visitRows(page.GetOrders(), v.visitOrder)
+		visitRows(page.GetOrders(), v.VisitOrder)
 		return page, err
 	}},
-	{"holds", func(ctx context.Context, gateway *gatewaypool.Gateway, r pageRequest, v *visitor) (pageHeader, error) {
+	{"holds", func(ctx context.Context, gateway *gatewaypool.Gateway, r pageRequest, v *consistency.Visitor) (pageHeader, error) {
 		page, err := gateway.ListHolds(ctx, &jorvikv1.ListHoldsRequest{SnapshotTs: r.snapshotTS, PageSize: r.size, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count})
-		visitRows(page.GetHolds(), v.visitHold)
+		visitRows(page.GetHolds(), v.VisitHold)
 		return page, err
 	}},
-	{"coupons", func(ctx context.Context, gateway *gatewaypool.Gateway, r pageRequest, v *visitor) (pageHeader, error) {
+	{"coupons", func(ctx context.Context, gateway *gatewaypool.Gateway, r pageRequest, v *consistency.Visitor) (pageHeader, error) {
 		page, err := gateway.ListCoupons(ctx, &jorvikv1.ListCouponsRequest{SnapshotTs: r.snapshotTS, PageSize: r.size, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count})
-		visitRows(page.GetCoupons(), v.visitCoupon)
+		visitRows(page.GetCoupons(), v.VisitCoupon)
 		return page, err
 	}},
-	{"accounts", func(ctx context.Context, gateway *gatewaypool.Gateway, r pageRequest, v *visitor) (pageHeader, error) {
+	{"accounts", func(ctx context.Context, gateway *gatewaypool.Gateway, r pageRequest, v *consistency.Visitor) (pageHeader, error) {
 		page, err := gateway.ListAccounts(ctx, &jorvikv1.ListAccountsRequest{SnapshotTs: r.snapshotTS, PageSize: r.size, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count})
-		visitRows(page.GetAccounts(), v.visitAccount)
+		visitRows(page.GetAccounts(), v.VisitAccount)
 		return page, err
 	}},
-	{"items", func(ctx context.Context, gateway *gatewaypool.Gateway, r pageRequest, v *visitor) (pageHeader, error) {
+	{"items", func(ctx context.Context, gateway *gatewaypool.Gateway, r pageRequest, v *consistency.Visitor) (pageHeader, error) {
 		page, err := gateway.ListItems(ctx, &jorvikv1.ListItemsRequest{SnapshotTs: r.snapshotTS, PageSize: r.size, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count})
-		visitRows(page.GetItems(), v.visitItem)
+		visitRows(page.GetItems(), v.VisitItem)
 		return page, err
 	}},
 	{"counters and records", visitInternalRows},
@@ -81,21 +82,21 @@ type scanner struct {
 }
 
 // scanTables passes all terms to c, and returns the row counts and the violations of single rows.
-func (s *scanner) scanTables(ctx context.Context, c collector, bounds *boundChecker) (counts RowCounts, violations violationList, err error) {
+func (s *scanner) scanTables(ctx context.Context, c consistency.Collector, bounds consistency.BoundCollector) (counts RowCounts, violations consistency.ViolationList, err error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(s.Concurrency)
 	var mutex sync.Mutex
 	for _, table := range tables {
 		for partition := range s.Concurrency {
 			group.Go(func() error {
-				v := &visitor{collector: c, bounds: bounds}
+				v := &consistency.Visitor{Collector: c, Bounds: bounds}
 				if err := s.scanPartition(ctx, table.visitPage, partition, v); err != nil {
 					return fmt.Errorf("listing %s at snapshot_ts %d: %w", table.name, s.snapshotTS, err)
 				}
 				mutex.Lock()
 				defer mutex.Unlock()
-				counts.merge(v.counts)
-				violations.merge(v.violations)
+				counts.Merge(v.Counts)
+				violations.Merge(v.Violations)
 				return nil
 			})
 		}
@@ -104,11 +105,11 @@ func (s *scanner) scanTables(ctx context.Context, c collector, bounds *boundChec
 	return counts, violations, err
 }
 
-func (s *scanner) scanPartition(ctx context.Context, visitPage pageFunc, partition int, v *visitor) error {
+func (s *scanner) scanPartition(ctx context.Context, visitPage pageFunc, partition int, v *consistency.Visitor) error {
 	request := pageRequest{snapshotTS: s.snapshotTS, size: pageSize, index: uint32(partition), count: uint32(s.Concurrency)}
 	for {
 		var page pageHeader
-		previousCount := v.counts.GetTotal()
+		previousCount := v.Counts.GetTotal()
 		err := s.gateways.Retry(ctx, func(ctx context.Context, gateway *gatewaypool.Gateway) (err error) {
 			page, err = visitPage(ctx, gateway, request, v)
 			if status.Code(err) == codes.DeadlineExceeded { // On a slow link, the same page would time out again.
@@ -123,7 +124,7 @@ func (s *scanner) scanPartition(ctx context.Context, visitPage pageFunc, partiti
 			return fmt.Errorf("a page has snapshot_ts %d", page.GetSnapshotTs())
 		}
 		if s.OnProgress != nil {
-			s.OnProgress(v.counts.GetTotal() - previousCount)
+			s.OnProgress(v.Counts.GetTotal() - previousCount)
 		}
 		if request.token = page.GetNextPageToken(); request.token == "" {
 			return nil

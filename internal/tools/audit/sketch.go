@@ -4,6 +4,8 @@ import (
 	"hash/maphash"
 	"sync"
 	"sync/atomic"
+
+	"github.com/jorvik-market/jorvik/internal/orders/consistency"
 )
 
 const (
@@ -20,11 +22,11 @@ func hashKey(seed maphash.Seed, key []byte) (bucket int, multiplier uint64) {
 // sketch is the collector of the first scan.
 type sketch struct {
 	seed    maphash.Seed
-	buckets [relationCount][bucketCount]atomic.Uint64
+	buckets [consistency.RelationCount][bucketCount]atomic.Uint64
 }
 
-func (k *sketch) addTerm(r relation, s side, key []byte, weight int64) {
-	if s == right {
+func (k *sketch) AddTerm(r consistency.Relation, s consistency.Side, key []byte, weight int64) {
+	if s == consistency.Right {
 		weight = -weight
 	}
 	bucket, multiplier := hashKey(k.seed, key)
@@ -32,7 +34,7 @@ func (k *sketch) addTerm(r relation, s side, key []byte, weight int64) {
 }
 
 type bucketID struct {
-	relation relation
+	relation consistency.Relation
 	bucket   int
 }
 
@@ -40,7 +42,7 @@ type bucketID struct {
 func (k *sketch) listNonZeroBuckets() []bucketID {
 	var buckets []bucketID
 	for bucket := range bucketCount {
-		for r := range relationCount {
+		for r := range consistency.RelationCount {
 			if k.buckets[r][bucket].Load() != 0 {
 				buckets = append(buckets, bucketID{r, bucket})
 			}
@@ -50,14 +52,14 @@ func (k *sketch) listNonZeroBuckets() []bucketID {
 }
 
 type relationKey struct {
-	relation relation
+	relation consistency.Relation
 	key      string
 }
 
 // exactSums is the collector of later scans. It keeps the keys of selected buckets.
 type exactSums struct {
 	seed       maphash.Seed
-	isSelected [relationCount][bucketCount]bool
+	isSelected [consistency.RelationCount][bucketCount]bool
 
 	mutex sync.Mutex
 	sums  map[relationKey][2]int64
@@ -71,7 +73,7 @@ func newExactSums(seed maphash.Seed, buckets []bucketID) *exactSums {
 	return e
 }
 
-func (e *exactSums) addTerm(r relation, s side, key []byte, weight int64) {
+func (e *exactSums) AddTerm(r consistency.Relation, s consistency.Side, key []byte, weight int64) {
 	if bucket, _ := hashKey(e.seed, key); !e.isSelected[r][bucket] {
 		return
 	}
@@ -83,10 +85,10 @@ func (e *exactSums) addTerm(r relation, s side, key []byte, weight int64) {
 	e.sums[id] = sums
 }
 
-func (e *exactSums) reportMismatches(violations *violationList) {
+func (e *exactSums) reportMismatches(violations *consistency.ViolationList) {
 	for id, sums := range e.sums {
-		if sums[left] != sums[right] {
-			violations.add("%s", describeMismatch(id.relation, id.key, sums))
+		if sums[consistency.Left] != sums[consistency.Right] {
+			violations.Add("%s", consistency.DescribeMismatch(id.relation, id.key, sums))
 		}
 	}
 }

@@ -6,12 +6,17 @@ import (
 
 	"github.com/spf13/cobra"
 
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
 	"github.com/jorvik-market/jorvik/internal/tools/audit"
 )
 
+// auditPartitionsPerNode keeps about one core of each server busy.
+const auditPartitionsPerNode = 2
+
 func newAuditCommand() *cobra.Command {
-	return newScanCommand(&cobra.Command{
+	var usesListings bool
+	command := newScanCommand(&cobra.Command{
 		Use:   "audit",
 		Short: "Check that every order in one snapshot is applied completely",
 		Long: `Scan one snapshot, in bounded memory, and check that:
@@ -21,17 +26,27 @@ func newAuditCommand() *cobra.Command {
   - each order has its hold and its coupon, and the reverse;
   - each item and account has its counter, and adjustments and refunds have their records;
   - purchase counters agree with the orders, and no shopper exceeds a limit.
+The servers check their own rows. Only if they find a violation are the tables listed, to name it.
 It needs about 100 bytes in TMPDIR for each refund and each order line with a limit.
 It is safe during a sale, and needs the admin role. The exit status is 1 if there is a violation.`,
 		Args:    cobra.NoArgs,
 		Example: "  jorvik audit\n  jorvik audit --concurrency 2 --json",
-	}, func(cmd *cobra.Command, _ *client.Client, flags *clientFlags) (err error) {
-		config := audit.Config{Concurrency: flags.concurrency}
+	}, func(cmd *cobra.Command, store *client.Client, flags *clientFlags) (err error) {
+		config := audit.Config{Concurrency: flags.concurrency, RunsOnServers: !usesListings}
 		if config.Connection, err = flags.getConfig(); err != nil {
 			return err
 		}
+		if config.RunsOnServers && !cmd.Flags().Changed("concurrency") {
+			status, err := store.GetStatus(cmd.Context(), &jorvikv1.GetStatusRequest{})
+			if err != nil {
+				return err
+			}
+			config.Concurrency = min(max(config.Concurrency, auditPartitionsPerNode*len(status.Nodes)), jorvikv1.MaxPartitionCount)
+		}
 		return runAudit(cmd, config, flags.outputJSON)
 	})
+	command.Flags().BoolVar(&usesListings, "listings", false, "check the tables as the list calls return them, which is much slower")
+	return command
 }
 
 func runAudit(cmd *cobra.Command, config audit.Config, outputJSON bool) error {

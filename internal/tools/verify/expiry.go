@@ -9,7 +9,7 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
-	"github.com/jorvik-market/jorvik/internal/tools/audit"
+	"github.com/jorvik-market/jorvik/internal/orders/consistency"
 	"github.com/jorvik-market/jorvik/internal/tools/gatewaypool"
 )
 
@@ -77,7 +77,7 @@ func checkExpiry(a *analysis, result *Result) {
 		if record.GetExpiresAt() == nil && record.GetState() != jorvikv1.OrderState_ORDER_STATE_EXPIRED {
 			continue
 		}
-		result.expect(!isAwaitingExpiry(record) && audit.HasTimelyState(record), "the final record is {%v}", record)
+		result.expect(!isAwaitingExpiry(record) && consistency.HasTimelyState(record), "the final record is {%v}", record)
 		for _, call := range order.calls {
 			if order.mayRefuseCaptureByTime(call) {
 				_, high := a.clock.getBounds(call.Start, call.End)

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
-	"github.com/jorvik-market/jorvik/internal/tools/audit"
+	"github.com/jorvik-market/jorvik/internal/orders/consistency"
 )
 
 const (
@@ -154,7 +154,7 @@ func (c *checker) collectPlacement(o *order) {
 
 // collectTransition collects the capture, cancellation or expiry of a committed order.
 func (c *checker) collectTransition(o *order) {
-	if !audit.HasTimelyState(o.record) {
+	if !consistency.HasTimelyState(o.record) {
 		c.report(HoldDeadline, "{%v}", o.record)
 	}
 	if o.record.State == stateHeld {

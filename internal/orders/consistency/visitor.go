@@ -1,0 +1,162 @@
+package consistency
+
+import (
+	"strconv"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/orders/schema"
+)
+
+// Visitor turns the rows of one partition into terms, and checks the rules that concern one row.
+type Visitor struct {
+	Collector Collector
+	// Bounds may be nil.
+	Bounds     BoundCollector
+	Counts     RowCounts
+	Violations ViolationList
+	key        []byte
+}
+
+func (v *Visitor) addTerm(r Relation, s Side, weight int64, fields ...string) {
+	v.key = v.key[:0]
+	for _, field := range fields {
+		v.key = append(append(v.key, field...), separator...)
+	}
+	v.Collector.AddTerm(r, s, v.key, weight)
+}
+
+func (v *Visitor) addHoldTerm(s Side, shopperID, orderID string, amount int64, state jorvikv1.OrderState) {
+	v.addTerm(relationHold, s, 1, shopperID, orderID, strconv.FormatInt(amount, 10), strconv.Itoa(int(state)))
+}
+
+// VisitItem takes a listed item.
+func (v *Visitor) VisitItem(item *jorvikv1.Item) {
+	v.Counts.Items++
+	if item.Stock < 0 {
+		v.Violations.Add("item %q has negative stock %d", item.ItemId, item.Stock)
+	}
+	v.addTerm(relationStock, Left, item.TotalSupplied-item.Stock, item.ItemId)
+}
+
+// VisitAccount takes a listed account.
+func (v *Visitor) VisitAccount(account *jorvikv1.Account) {
+	v.Counts.Accounts++
+	if account.Balance < 0 {
+		v.Violations.Add("account %q has negative balance %d", account.ShopperId, account.Balance)
+	}
+	v.addTerm(relationFunds, Left, account.TotalFunded-account.Balance, account.ShopperId)
+}
+
+// VisitCoupon takes a listed coupon.
+func (v *Visitor) VisitCoupon(coupon *jorvikv1.Coupon) {
+	v.Counts.Coupons++
+	if coupon.RedeemedByOrderId != "" {
+		v.addTerm(relationCoupon, Right, 1, coupon.CouponCode, coupon.RedeemedByOrderId)
+	}
+}
+
+// VisitHold takes a listed hold.
+func (v *Visitor) VisitHold(hold *jorvikv1.Hold) {
+	v.Counts.Holds++
+	if hold.Amount < 0 {
+		v.Violations.Add("the hold of order %q has negative amount %d", hold.OrderId, hold.Amount)
+	}
+	v.addHoldTerm(Right, hold.ShopperId, hold.OrderId, hold.Amount, hold.State)
+	if !hold.State.IsReleased() {
+		v.addTerm(relationFunds, Right, hold.Amount, hold.ShopperId)
+	}
+}
+
+// VisitOrder takes a listed order.
+func (v *Visitor) VisitOrder(order *jorvikv1.Order) {
+	v.Counts.Orders++
+	v.addHoldTerm(Left, order.ShopperId, order.OrderId, order.Amount, order.State)
+	if HasTimelyState(order) == order.IsCapturedLate || order.IsCapturedLate && order.State != jorvikv1.OrderState_ORDER_STATE_CAPTURED {
+		v.Violations.Add("order %q became %s at %d, which its expires_at {%v} does not allow", order.OrderId, order.State, order.StateCommitTs, order.ExpiresAt)
+	}
+	if order.CouponCode != "" {
+		v.addTerm(relationCoupon, Left, 1, order.CouponCode, order.OrderId)
+	}
+	v.visitRefunds(order)
+	for _, line := range order.Lines {
+		if line.Quantity < 1 {
+			v.Violations.Add("order %q has quantity %d of item %q", order.OrderId, line.Quantity, line.ItemId)
+		}
+		if !order.State.IsReleased() {
+			v.addTerm(relationStock, Right, line.Quantity, line.ItemId)
+			v.visitPurchase(order, line)
+		}
+	}
+}
+
+func (v *Visitor) visitPurchase(order *jorvikv1.Order, line *jorvikv1.OrderLine) {
+	if line.PerShopperLimit == 0 {
+		return
+	}
+	quantity := line.Quantity - jorvikv1.GetReturnedQuantity(order.ReturnedLines, line.ItemId)
+	v.addTerm(relationPurchase, Right, quantity, order.ShopperId, order.SaleId, line.ItemId)
+	if v.Bounds != nil {
+		v.Bounds.AddPurchase(string(v.key), PurchaseEntry{quantity, line.PerShopperLimit})
+	}
+}
+
+func (v *Visitor) visitRefunds(order *jorvikv1.Order) {
+	if order.RefundedAmount == 0 && len(order.ReturnedLines) == 0 {
+		return
+	}
+	if v.Bounds != nil {
+		hash := schema.HashRefundTotals(order)
+		v.Bounds.AddRefund(keyspace.Timestamp(order.RefundCommitTs), RefundEntry{order.OrderId, string(hash[:])})
+	}
+	isWithinOrder := order.State == jorvikv1.OrderState_ORDER_STATE_CAPTURED && 0 <= order.RefundedAmount && order.RefundedAmount <= order.Amount
+	v.addTerm(relationFunds, Right, -order.RefundedAmount, order.ShopperId)
+	for _, line := range order.Lines {
+		quantity := jorvikv1.GetReturnedQuantity(order.ReturnedLines, line.ItemId)
+		isWithinOrder = isWithinOrder && 0 <= quantity && quantity <= line.Quantity
+		v.addTerm(relationStock, Right, -quantity, line.ItemId)
+	}
+	if !isWithinOrder {
+		v.Violations.Add("order %q is not captured, or its refunds exceed it", order.OrderId)
+	}
+}
+
+// HasTimelyState reports whether a capture precedes the order's expires_at, and an expiry does not.
+func HasTimelyState(order *jorvikv1.Order) bool {
+	isDue := order.ExpiresAt != nil && !keyspace.Timestamp(order.StateCommitTs).Time().Before(order.ExpiresAt.AsTime())
+	return (order.State != jorvikv1.OrderState_ORDER_STATE_CAPTURED || !isDue) && (order.State != jorvikv1.OrderState_ORDER_STATE_EXPIRED || isDue)
+}
+
+var ledgerNames = map[keyspace.Table]string{schema.TableStock: "item", schema.TableShopper: "account"}
+
+// VisitCounter implements schema.InternalRowVisitor.
+func (v *Visitor) VisitCounter(table keyspace.Table, identifier string) {
+	v.addTerm(relationCounter, Left, 1, ledgerNames[table], identifier)
+}
+
+// VisitInitialValue implements schema.InternalRowVisitor.
+func (v *Visitor) VisitInitialValue(table keyspace.Table, identifier string) {
+	v.addTerm(relationCounter, Right, 1, ledgerNames[table], identifier)
+}
+
+// VisitAdjustmentSum implements schema.InternalRowVisitor.
+func (v *Visitor) VisitAdjustmentSum(table keyspace.Table, identifier string, sum int64) {
+	v.addTerm(relationAdjustment, Left, sum, ledgerNames[table], identifier)
+}
+
+// VisitAdjustment implements schema.InternalRowVisitor.
+func (v *Visitor) VisitAdjustment(table keyspace.Table, identifier string, delta int64) {
+	v.addTerm(relationAdjustment, Right, delta, ledgerNames[table], identifier)
+}
+
+// VisitPurchaseCount implements schema.InternalRowVisitor.
+func (v *Visitor) VisitPurchaseCount(shopperID, saleID, itemID string, count int64) {
+	v.addTerm(relationPurchase, Left, count, shopperID, saleID, itemID)
+}
+
+// VisitRefund implements schema.InternalRowVisitor.
+func (v *Visitor) VisitRefund(commitTS keyspace.Timestamp, contentsHash []byte) {
+	if v.Bounds != nil {
+		v.Bounds.AddRefund(commitTS, RefundEntry{ContentsHash: string(contentsHash)})
+	}
+}
