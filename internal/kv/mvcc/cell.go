@@ -172,11 +172,7 @@ func (c counterState) readDelta(reader *wire.Reader) delta {
 func (c *counterState) appendDeltasOf(buffer, olderValue []byte) []byte {
 	// Most cells are one plain delta at their max_commit_ts, whose amount needs no decoding.
 	if commitTS, rest := splitCounter(olderValue); c.gate == nil && len(rest) > 1 && rest[0] == 0 && len(skipVarint(rest[1:])) == 0 {
-		buffer = binary.AppendUvarint(buffer, uint64(c.maxCommitTS-commitTS)<<1)
-		for _, amountByte := range rest[1:] {
-			buffer = append(buffer, amountByte)
-		}
-		return buffer
+		return append(binary.AppendUvarint(buffer, uint64(c.maxCommitTS-commitTS)<<1), rest[1:]...)
 	}
 	older, deltas := decodeCounter(olderValue)
 	for deltas.Len() > 0 {
