@@ -7,6 +7,7 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/base/loop"
+	"github.com/jorvik-market/jorvik/internal/base/prefetch"
 	"github.com/jorvik-market/jorvik/internal/orders/apierror"
 	"github.com/jorvik-market/jorvik/internal/orders/schema"
 )
@@ -50,8 +51,12 @@ func (r *Reader) BatchGetRecentItems(request *jorvikv1.BatchGetItemsRequest, don
 			done(buildItemBatch(request.ItemIds, results))
 		}
 	}
+	var hashes [prefetch.GroupSize]uint64
 	for index, itemID := range request.ItemIds {
-		result := r.lookUpItem(itemID, now, staleness, func() func(itemResult) {
+		if index%len(hashes) == 0 {
+			r.items.prefetchItems(request.ItemIds[index:min(index+len(hashes), len(results))], &hashes)
+		}
+		result := r.lookUpItem(itemID, hashes[index%len(hashes)], now, staleness, func() func(itemResult) {
 			if request.CachedOnly {
 				return nil
 			}

@@ -4,7 +4,9 @@ import (
 	"maps"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/grpc/codes"
@@ -12,11 +14,13 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/base/loop"
+	"github.com/jorvik-market/jorvik/internal/base/prefetch"
 )
 
 const (
 	itemCachePartitionCount = 64
 	maxItemsPerPartition    = 1 << 10
+	recentEntryCount        = 1 << 16
 )
 
 // itemCache serves reads that allow staleness. It has at most one read and one refresh of an item in
@@ -24,6 +28,8 @@ const (
 type itemCache struct {
 	partitions [itemCachePartitionCount]itemCachePartition
 	refreshes  refreshSchedule
+	// recentEntries is a direct-mapped cache of the partitions' maps, whose addresses a batch can prefetch.
+	recentEntries [recentEntryCount]atomic.Pointer[cachedItem]
 }
 
 type itemCachePartition struct {
@@ -49,10 +55,14 @@ type cachedItem struct {
 	demand itemDemand
 	// A read waits for the item's locks, and a refresh does not. isScheduled is set while refreshes follow each other.
 	isReading, isRefreshing, isScheduled bool
-
-	waiters   []itemWaiter
+	isEvicted                            bool
+	// partition and itemID never change.
 	partition *itemCachePartition
 	itemID    string
+	// item is that of latest, for a prefetch without the mutex.
+	item atomic.Pointer[jorvikv1.Item]
+
+	waiters []itemWaiter
 	refreshState
 }
 
@@ -74,17 +84,21 @@ func (r *Reader) GetRecentItem(request *jorvikv1.GetItemRequest, done func(item 
 		done(result.item, max(staleness-loop.GetInstant(r.Runtime).Since(result.requestedAt), 0), result.err)
 	}
 	getWaiter := func() func(itemResult) { return respond }
-	if result := r.lookUpItem(request.ItemId, loop.GetInstant(r.Runtime), staleness, getWaiter); result.isSet() {
+	if result := r.lookUpItem(request.ItemId, xxhash.Sum64String(request.ItemId), loop.GetInstant(r.Runtime), staleness, getWaiter); result.isSet() {
 		respond(result)
 	}
 }
 
 // lookUpItem returns a result that is at most staleness older than now. If there is none, it starts a read and
 // returns one that is not set. The function that getWaiter returns, unless it is nil, then gets the result.
-func (r *Reader) lookUpItem(itemID string, now loop.Instant, staleness time.Duration, getWaiter func() func(itemResult)) itemResult {
-	partition := &r.items.partitions[xxhash.Sum64String(itemID)%itemCachePartitionCount]
+func (r *Reader) lookUpItem(itemID string, hash uint64, now loop.Instant, staleness time.Duration, getWaiter func() func(itemResult)) itemResult {
+	partition, recent := &r.items.partitions[hash%itemCachePartitionCount], &r.items.recentEntries[hash%recentEntryCount]
 	partition.mutex.Lock()
-	entry := partition.getEntry(itemID)
+	entry := recent.Load()
+	if entry == nil || entry.itemID != itemID || entry.isEvicted {
+		entry = partition.getEntry(itemID)
+		recent.Store(entry)
+	}
 	entry.demand.recordCall(now.Monotonic(), staleness)
 	latest := entry.latest
 	age := now.Since(latest.requestedAt)
@@ -102,6 +116,25 @@ func (r *Reader) lookUpItem(itemID string, now loop.Instant, staleness time.Dura
 		r.readItem(entry)
 	}
 	return latest
+}
+
+// prefetchItems overlaps the cache misses of a group's lookups and of its response, and sets the hash of each ID.
+func (c *itemCache) prefetchItems(itemIDs []string, hashes *[prefetch.GroupSize]uint64) {
+	for i, itemID := range itemIDs {
+		hashes[i] = xxhash.Sum64String(itemID)
+		prefetch.Object(&c.recentEntries[hashes[i]%recentEntryCount])
+	}
+	var entries [prefetch.GroupSize]*cachedItem
+	for i := range itemIDs {
+		entries[i] = c.recentEntries[hashes[i]%recentEntryCount].Load()
+		prefetch.Prefix(entries[i], int(unsafe.Offsetof(cachedItem{}.waiters)))
+	}
+	for _, entry := range entries[:len(itemIDs)] {
+		if entry != nil {
+			prefetch.Object(unsafe.StringData(entry.itemID))
+			prefetch.Object(entry.item.Load())
+		}
+	}
 }
 
 func (c *cachedItem) isRefreshedWithin(staleness time.Duration) bool {
@@ -125,11 +158,14 @@ func (p *itemCachePartition) getEntry(itemID string) *cachedItem {
 
 // evictEntries keeps the popular items, unless they fill half of the partition.
 func (p *itemCachePartition) evictEntries() {
-	maps.DeleteFunc(p.entries, func(_ string, each *cachedItem) bool { return !each.isReading && each.demand.refreshCount == 0 })
+	maps.DeleteFunc(p.entries, func(_ string, each *cachedItem) bool {
+		each.isEvicted = !each.isReading && each.demand.refreshCount == 0
+		return each.isEvicted
+	})
 	if len(p.entries) > maxItemsPerPartition/2 {
 		maps.DeleteFunc(p.entries, func(_ string, each *cachedItem) bool {
-			each.demand = itemDemand{}
-			return !each.isReading
+			each.demand, each.isEvicted = itemDemand{}, !each.isReading
+			return each.isEvicted
 		})
 	}
 }
@@ -190,6 +226,7 @@ func (r *Reader) storeResult(entry *cachedItem, result itemResult, startedAt loo
 	}
 	if !hasFailed && (!entry.latest.isSet() || result.requestedAt.Monotonic() >= entry.latest.requestedAt.Monotonic()) {
 		entry.latest = result
+		entry.item.Store(result.item)
 	}
 	isStillReading := isRefresh && entry.isReading
 	entry.waiters, entry.isReading, entry.isRefreshing = remaining, isStillReading || len(remaining) > 0, entry.isRefreshing && !isRefresh
