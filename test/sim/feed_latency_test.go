@@ -42,7 +42,7 @@ func (o *overload) followFeed(addLatency func(time.Duration)) {
 	receive = func(response *jorvikv1.WatchOrdersResponse, err error) {
 		require.NoError(o.t, err)
 		for _, changed := range response.Orders {
-			addLatency(service.Feed.Runtime.WallTime().Sub(changed.PlacedAt.AsTime()))
+			addLatency(service.Feed.Runtime.WallTime().Sub(keyspace.Timestamp(max(changed.CommitTs, changed.StateCommitTs)).Time()))
 		}
 		consumerLoop.After(watch.GetDelay(), func() { watch.ReadNext(receive) })
 	}

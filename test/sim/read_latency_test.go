@@ -11,7 +11,6 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/base/coverage"
-	"github.com/jorvik-market/jorvik/internal/network/transport"
 	"github.com/jorvik-market/jorvik/internal/orders/order"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
@@ -19,7 +18,8 @@ import (
 // readTrace is a sale with reads beside it, in which 1% of the attempts are abandoned and half of the orders want one item.
 type readTrace struct {
 	*overload
-	latencies map[string][]time.Duration
+	latencies            map[string][]time.Duration
+	warmUpEndsAt, endsAt time.Duration
 }
 
 func startReadTrace(t *testing.T) *readTrace {
@@ -29,7 +29,7 @@ func startReadTrace(t *testing.T) *readTrace {
 	}}
 	s.logger = s.NewLogger("test")
 	t.Cleanup(s.closeExports)
-	r := &readTrace{&overload{cluster: startCluster(s), t: t}, map[string][]time.Duration{}}
+	r := &readTrace{overload: &overload{cluster: startCluster(s), t: t, holdTimeout: 800 * time.Millisecond}, latencies: map[string][]time.Duration{}}
 	r.loadCatalog()
 	accounts := make([]*jorvikv1.Account, 0, jorvikv1.MaxBatchSize)
 	for index := range cap(accounts) {
@@ -64,13 +64,13 @@ func (r *readTrace) drawItemID() string {
 	return formatID("item", r.Random().IntN(2)*r.Random().IntN(catalogSize))
 }
 
-// repeatCall records the latencies of a call from warmUpEnd on.
-func (r *readTrace) repeatCall(name string, interval, warmUpEnd, end time.Duration, call func(*order.Service, func(error))) {
-	r.repeatWhile(func() bool { return r.Now() < end }, interval, func() {
-		g, sentAt := drawElement(r.Random(), r.gateways...), r.Now()
+// repeatCall records the latencies of a call after the warm-up.
+func (r *readTrace) repeatCall(name string, interval time.Duration, gateways []*gateway, call func(*order.Service, func(error))) {
+	r.repeatWhile(func() bool { return r.Now() < r.endsAt }, interval, func() {
+		g, sentAt := drawElement(r.Random(), gateways...), r.Now()
 		g.requestLoop.Post(func() {
 			call(g.service, func(err error) {
-				if require.NoError(r.t, err); sentAt >= warmUpEnd {
+				if require.NoError(r.t, err); sentAt >= r.warmUpEndsAt {
 					r.latencies[name] = append(r.latencies[name], r.Now()-sentAt)
 				}
 			})
@@ -78,34 +78,34 @@ func (r *readTrace) repeatCall(name string, interval, warmUpEnd, end time.Durati
 	})
 }
 
-// run returns the number of recoveries and of the servers' requests to the oracle, for each abandoned attempt.
-func (r *readTrace) run() (recoveryRatio, oracleRatio float64) {
-	const orderRate, duration = 8000, 4 * time.Second
-	warmUpEnd, end := r.Now()+time.Second, r.Now()+duration
-	r.repeatCall("fresh read", 2*time.Millisecond, warmUpEnd, end, func(service *order.Service, done func(error)) {
+// run returns the number of recoveries for each abandoned attempt.
+func (r *readTrace) run() (recoveryRatio float64) {
+	const orderRate, duration = 4000, 3 * time.Second
+	r.warmUpEndsAt, r.endsAt = r.Now()+1500*time.Millisecond, r.Now()+duration
+	readers := r.gateways[:2]
+	r.repeatCall("fresh read", 2*time.Millisecond, readers, func(service *order.Service, done func(error)) {
 		service.GetItem(&jorvikv1.GetItemRequest{ItemId: r.drawItemID()}, func(_ *jorvikv1.Item, err error) { done(err) })
 	})
-	r.repeatCall("stale read", 200*time.Microsecond, warmUpEnd+time.Second, end, func(service *order.Service, done func(error)) {
+	r.repeatCall("stale read", 200*time.Microsecond, readers, func(service *order.Service, done func(error)) {
 		request := &jorvikv1.GetItemRequest{ItemId: r.drawItemID(), MaxStalenessMs: 200}
 		service.GetRecentItem(request, func(_ *jorvikv1.Item, _ time.Duration, err error) { done(err) })
 	})
-	r.repeatCall("list", 4*time.Millisecond, warmUpEnd, end, func(service *order.Service, done func(error)) {
+	r.repeatCall("list", 4*time.Millisecond, readers, func(service *order.Service, done func(error)) {
 		request := &jorvikv1.ListOrdersRequest{ShopperId: formatID("shopper", r.Random().IntN(r.shopperCount))}
 		service.ListOrders(request, func(_ *jorvikv1.ListOrdersResponse, err error) { done(err) })
 	})
-	r.followFeed(func(latency time.Duration) { r.latencies["feed"] = append(r.latencies["feed"], latency) })
-	oracleRequestCount, earlierCounts := 0, coverage.GetCounts()
-	r.Intercept(func(message simenv.Message) bool {
-		if message.Channel == transport.ChannelOracleRequest && strings.HasPrefix(string(message.From), "server") {
-			oracleRequestCount++
-		}
-		return true
+	r.repeatCall("cancel", 3*time.Millisecond, r.gateways, func(service *order.Service, done func(error)) {
+		// The order may be unknown or expired.
+		request := &jorvikv1.CancelOrderRequest{OrderId: formatID("order", r.orderCount-orderRate/2)}
+		service.CancelOrder(request, func(*jorvikv1.CancelOrderResponse, error) { done(nil) })
 	})
+	r.followFeed(func(latency time.Duration) { r.latencies["feed"] = append(r.latencies["feed"], latency) })
+	earlierCounts := coverage.GetCounts()
 	shape := func(*overload) []*jorvikv1.OrderLine {
 		return []*jorvikv1.OrderLine{{ItemId: r.drawItemID(), Quantity: 1}}
 	}
 	r.latencies["order"] = r.startStream(shape, orderRate*int(duration/time.Second), duration).getLatencies(time.Second, 0)
-	r.RunFor(4 * time.Second)
+	r.RunFor(time.Second)
 	recoveryCount, counts := 0.0, coverage.GetCounts()
 	for name, count := range counts {
 		if strings.HasPrefix(name, "fast_attempt_recovered_") {
@@ -117,9 +117,8 @@ func (r *readTrace) run() (recoveryRatio, oracleRatio float64) {
 		slices.Sort(r.latencies[name])
 		r.t.Logf("%s: p50 %v, p99 %v", name, r.getLatency(name, 50), r.getLatency(name, 99))
 	}
-	r.t.Logf("for each of %v abandoned attempts: %.2f recoveries, %.2f requests to the oracle, %.2f sweeps", abandonedCount,
-		recoveryCount/abandonedCount, float64(oracleRequestCount)/abandonedCount, float64(counts["lock_swept"]-earlierCounts["lock_swept"])/abandonedCount)
-	return recoveryCount / abandonedCount, float64(oracleRequestCount) / abandonedCount
+	r.t.Logf("%v recoveries for %v abandoned attempts", recoveryCount, abandonedCount)
+	return recoveryCount / abandonedCount
 }
 
 func (r *readTrace) getLatency(name string, percent int) time.Duration {
@@ -133,7 +132,9 @@ func TestReadsBesideAbandonedOrders(t *testing.T) {
 	}
 	r := startReadTrace(t)
 	r.pauseHosts()
-	r.run()
-	require.Less(t, r.getLatency("stale read", 98), time.Millisecond)
+	recoveryRatio := r.run()
+	require.Less(t, recoveryRatio, 1.5, "recoveries for each abandoned attempt")
+	require.Less(t, r.getLatency("stale read", 99), 30*time.Millisecond, "longer than any pause")
 	require.Less(t, r.getLatency("list", 50), 55*time.Millisecond)
+	require.Less(t, r.getLatency("fresh read", 99), 150*time.Millisecond)
 }

@@ -36,6 +36,12 @@ func (t lockTimeouts) getFor(lock *kv.Attempt) time.Duration {
 	return max(t.classic, getMinimumTimeout(lock.RetryCount))
 }
 
+// getForRead returns the timeout of a lock that blocks the read of its key. Such a read of a popular item meets
+// hundreds of classic locks, and would otherwise take as long as the slowest.
+func (t lockTimeouts) getForRead(lock *kv.Attempt) time.Duration {
+	return min(t.getFor(lock), t.fast*3/2<<min(lock.RetryCount, 16))
+}
+
 // lockTimeout adapts the age at which a blocking lock is settled.
 type lockTimeout struct {
 	counts      [lifetimeBuckets]uint32

@@ -48,3 +48,11 @@ func TestOnlyAFastLockGetsTheShorterTimeout(t *testing.T) {
 	require.Equal(t, 450*time.Millisecond, timeout.get(0).getFor(&kv.Attempt{MinCommitTS: 1}))
 	require.Equal(t, 792*time.Millisecond, timeout.get(0).getFor(&kv.Attempt{}))
 }
+
+func TestReadWaitsLessForAClassicLockUntilItHasRetried(t *testing.T) {
+	timeouts := lockTimeouts{classic: 400 * time.Millisecond, fast: 100 * time.Millisecond}
+	require.Equal(t, timeouts.fast, timeouts.getForRead(&kv.Attempt{MinCommitTS: 1}))
+	for retryCount, expected := range map[uint8]time.Duration{0: 150 * time.Millisecond, 1: 300 * time.Millisecond, 255: maxLockTimeout} {
+		require.Equal(t, expected, timeouts.getForRead(&kv.Attempt{RetryCount: retryCount}))
+	}
+}

@@ -85,6 +85,10 @@ func (l *leader) findBlocker(r *read) (first *mvcc.Lock) {
 	return first
 }
 
+func (r *read) isScanOfOnePosition() bool {
+	return r.Op == kv.OpScan && keyspace.GetPosition(r.Key) == keyspace.GetPosition(r.bounds.End)
+}
+
 // isBlockedBy takes a lock that was granted before the read arrived.
 func (r *read) isBlockedBy(lock *mvcc.Lock) bool {
 	isInScan := r.Op != kv.OpScan || lock.WritesKeyIn(r.Key, r.bounds.End)

@@ -12,6 +12,8 @@ import (
 const (
 	// blockerInterval is how often the locks that block a request are examined.
 	blockerInterval = 4 * time.Millisecond
+	// A scan of a range meets every lock, so it waits rangeTimeoutFactor times as long before it has a slow attempt recovered.
+	rangeTimeoutFactor = 2
 	// sweepInterval is how often all locks are compared with maxLockTimeout.
 	sweepInterval = 250 * time.Millisecond
 	// idleMemoryTimeout without a round makes a leader drop its cached rows.
@@ -61,31 +63,38 @@ func (l *leader) setTimer(isSet *bool, delay time.Duration, task func(*leader)) 
 
 func (l *leader) settleBlockers() {
 	timeouts := l.timeout.get(l.now)
-	// settleIfStale reports whether younger locks can be stale too.
-	settleIfStale := func(lock *mvcc.Lock) bool {
+	// These report whether younger locks can be stale too.
+	settleIfOlder := func(lock *mvcc.Lock, timeout time.Duration) bool {
 		age := l.now - lock.GrantedAt
-		if age >= timeouts.getFor(&lock.Attempt) {
+		if age >= timeout {
 			l.settleLock(lock)
 		}
 		return age >= timeouts.fast
 	}
+	settleForRead := func(lock *mvcc.Lock) bool { return settleIfOlder(lock, timeouts.getForRead(&lock.Attempt)) }
 	for _, queue := range l.queues {
 		lock := queue.row.OldestLock()
-		for lock != nil && settleIfStale(lock) {
+		for lock != nil && settleIfOlder(lock, timeouts.getFor(&lock.Attempt)) {
 			lock = lock.NextInRow()
 		}
 	}
 	if l.pruneQueues(); l.now < l.settleAllUntil {
 		for _, lock := range l.evaluator.GetLocks() {
-			if !settleIfStale(lock) {
+			if !settleForRead(lock) {
 				break
 			}
 		}
 		return
 	}
 	for _, blocked := range l.blockedReads {
-		if l.now-blocked.blockerGrantedAt >= timeouts.fast {
-			l.visitBlockers(blocked.read, settleIfStale)
+		switch age := l.now - blocked.blockerGrantedAt; {
+		case age < timeouts.fast:
+		case blocked.read.Op == kv.OpRead || blocked.read.isScanOfOnePosition():
+			l.visitBlockers(blocked.read, settleForRead)
+		case age >= rangeTimeoutFactor*timeouts.fast:
+			l.visitBlockers(blocked.read, func(lock *mvcc.Lock) bool {
+				return settleIfOlder(lock, max(timeouts.getFor(&lock.Attempt), rangeTimeoutFactor*timeouts.fast))
+			})
 		}
 	}
 }
