@@ -73,3 +73,6 @@ func Ahead[T any](elements []T, index int) {
 func Tail(buffer []byte) {
 	prefetchRange(uintptr(unsafe.Pointer(unsafe.SliceData(buffer)))+uintptr(len(buffer))+2*MaxBytes, 65)
 }
+
+// Text prefetches the first MaxBytes of text.
+func Text(text string) { Bytes(unsafe.Slice(unsafe.StringData(text), len(text))) }

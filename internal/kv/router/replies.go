@@ -8,19 +8,19 @@ import (
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
 
-// The replies of a message pass three stages: one is decoded and its request is prefetched, prefetchDistance
-// replies later its handler is prefetched, and as many later it is handled. So no stage waits for memory.
 const (
-	prefetchDistance = 16
-	pipelineSize     = 4 * prefetchDistance
-	// messageLookahead is how many bytes of a message are prefetched before they are decoded.
-	messageLookahead = 512
+	// replyGroupSize replies are decoded together, and their requests are prefetched meanwhile.
+	replyGroupSize = 128
+	// A handler is prefetched prefetchDistance replies before its own, in up to failureDepthCount steps.
+	prefetchDistance  = 15
+	failureDepthCount = 3
 )
 
-// replyPipeline holds the decoded replies, by their index modulo pipelineSize.
-type replyPipeline struct {
-	ids     [pipelineSize]kv.RequestID
-	replies [pipelineSize]kv.Reply
+type decodedReply struct {
+	id kv.RequestID
+	kv.Reply
+	// failed is the handler of a failed condition, if that is a FailurePrefetcher.
+	failed FailurePrefetcher
 }
 
 // replyMessage is the state of one call of HandleReplies.
@@ -31,36 +31,60 @@ type replyMessage struct {
 	hasSample, hasWrite bool
 }
 
-// HandleReplies processes a reply message that was addressed to this session.
-func (r *Router) HandleReplies(from keyspace.Address, header kv.ReplyHeader, replies []byte) {
-	prefetch.Slice(replies[:min(len(replies), messageLookahead)])
+// HandleReplies processes a reply message that was addressed to this session. It reports
+// whether any reply had a Value, of which a handler may keep the memory.
+func (r *Router) HandleReplies(from keyspace.Address, header kv.ReplyHeader, replies []byte) (hasValues bool) {
+	const lookahead = 2 * prefetch.MaxBytes
+	prefetch.Slice(replies[:min(len(replies), lookahead)])
 	message := replyMessage{header: header, source: r.shardByID[header.Shard]}
 	if message.source == nil || header.Term > message.source.term && r.reportLostCommit(from, header) {
-		return
+		return false
 	}
 	r.observeLeader(message.source, from, header)
-	pipeline, reader := &r.pipeline, wire.NewReader(replies)
-	var decodedCount, prefetchedCount, handledCount uint
-	for {
-		if reader.Len() > 0 {
-			prefetch.Ahead(replies, len(replies)-reader.Len()+messageLookahead)
-			if id, err := pipeline.replies[decodedCount%pipelineSize].Decode(&reader); err == nil {
-				pipeline.ids[decodedCount%pipelineSize] = id
-				r.requests.prefetchSlot(id)
-				decodedCount++
+	for reader := wire.NewReader(replies); reader.Len() > 0; {
+		count := 0
+		for ; count < replyGroupSize && reader.Len() > 0; count++ {
+			prefetch.Ahead(replies, len(replies)-reader.Len()+lookahead)
+			decoded := &r.replies[count]
+			var err error
+			if decoded.id, err = decoded.Decode(&reader); err != nil {
+				break
+			}
+			hasValues = hasValues || len(decoded.Value) > 0
+			r.requests.prefetchSlot(decoded.id)
+		}
+		r.handleReplyGroup(&message, r.replies[:count])
+	}
+	return hasValues
+}
+
+func (r *Router) handleReplyGroup(message *replyMessage, group []decodedReply) {
+	const depthDistance = prefetchDistance / failureDepthCount
+	for i := -prefetchDistance; i < len(group); i++ {
+		if ahead := i + prefetchDistance; ahead < len(group) {
+			r.prefetchHandler(&group[ahead])
+		}
+		for depth := 1; depth < failureDepthCount; depth++ {
+			if ahead := uint(i + prefetchDistance - depth*depthDistance); ahead < uint(len(group)) && group[ahead].failed != nil {
+				group[ahead].failed.PrefetchFailure(depth)
 			}
 		}
-		isDecoded := reader.Len() == 0
-		if decodedCount > prefetchedCount+prefetchDistance || isDecoded && decodedCount > prefetchedCount {
-			r.requests.prefetchHandler(pipeline.ids[prefetchedCount%pipelineSize])
-			prefetchedCount++
+		if i >= 0 {
+			group[i].failed = nil
+			r.handleReply(message, group[i].id, &group[i].Reply)
 		}
-		switch isPrefetched := isDecoded && prefetchedCount == decodedCount; {
-		case isPrefetched && handledCount == decodedCount:
-			return
-		case isPrefetched || prefetchedCount > handledCount+prefetchDistance:
-			r.handleReply(&message, pipeline.ids[handledCount%pipelineSize], &pipeline.replies[handledCount%pipelineSize])
-			handledCount++
+	}
+}
+
+func (r *Router) prefetchHandler(reply *decodedReply) {
+	answered := r.requests.find(reply.id)
+	if answered == nil {
+		return
+	}
+	answered.handler.Prefetch(int(answered.tag))
+	if reply.Status != kv.StatusOK && reply.Status.IsFailedCondition() {
+		if reply.failed, _ = answered.handler.(FailurePrefetcher); reply.failed != nil {
+			reply.failed.PrefetchFailure(0)
 		}
 	}
 }

@@ -103,10 +103,3 @@ func (t *requestTable) prefetchSlot(id kv.RequestID) {
 		prefetch.Object(&t.slots[slot])
 	}
 }
-
-// prefetchHandler loads what the handler of a prefetched slot needs.
-func (t *requestTable) prefetchHandler(id kv.RequestID) {
-	if found := t.find(id); found != nil {
-		found.handler.Prefetch(int(found.tag))
-	}
-}

@@ -27,6 +27,13 @@ type Handler interface {
 	HandleReply(tag int, reply *kv.Reply)
 }
 
+// FailurePrefetcher is a Handler that reads more memory if a reply has a failed condition. Before that
+// reply, the router calls PrefetchFailure with each depth from 0 to 2.
+type FailurePrefetcher interface {
+	// PrefetchFailure may read only what it has prefetched at a lower depth.
+	PrefetchFailure(depth int)
+}
+
 // Config holds the dependencies of a Router.
 type Config struct {
 	Loop      loop.Loop
@@ -51,8 +58,8 @@ type Router struct {
 	unrouted      []kv.RequestID
 	unroutedSlots slotCursor
 	batcher
-	// pipeline is the scratch space of HandleReplies.
-	pipeline replyPipeline
+	// replies is the scratch space of HandleReplies.
+	replies [replyGroupSize]decodedReply
 	// listedReply is the scratch space of a commitList, and spareLists are those that may be reused.
 	listedReply kv.Reply
 	spareLists  []*commitList
@@ -63,8 +70,9 @@ type Router struct {
 	silentCount int
 
 	// unroutedWindow stands for the shards that the directory lacks.
-	unroutedWindow flow.Window
-	contendedKeys  map[string]*contendedKey
+	unroutedWindow     flow.Window
+	contendedKeys      map[string]*contendedKey
+	contendedPositions positionFilter
 	// commits holds each shard's newest entry that has acknowledged a write. It is nil until there is one.
 	commits map[keyspace.ShardID]kv.CommitReport
 }

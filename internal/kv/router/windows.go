@@ -1,7 +1,6 @@
 package router
 
 import (
-	"maps"
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/base/flow"
@@ -17,6 +16,7 @@ const contentionTimeout = 2 * flow.ResendInterval
 type contendedKey struct {
 	window    flow.Window
 	noticedAt time.Duration
+	position  keyspace.Position
 }
 
 // GetShardWindow returns the window of the shard that holds position. If that is
@@ -34,8 +34,19 @@ func (r *Router) GetShardWindow(position keyspace.Position) *flow.Window {
 	return &target.window
 }
 
-// HasContendedKeys reports whether FindKeyWindow may find any key.
-func (r *Router) HasContendedKeys() bool { return len(r.contendedKeys) > 0 }
+// positionFilter has a bit for the position of each contended key.
+type positionFilter [64]uint64
+
+func (f *positionFilter) add(position keyspace.Position) { f[position/64%64] |= 1 << (position % 64) }
+
+func (f *positionFilter) mayContain(position keyspace.Position) bool {
+	return f[position/64%64]&(1<<(position%64)) != 0
+}
+
+// MayBeContended reports whether FindKeyWindow may find a key at position. It spares most keys that lookup.
+func (r *Router) MayBeContended(position keyspace.Position) bool {
+	return len(r.contendedKeys) > 0 && r.contendedPositions.mayContain(position)
+}
 
 // FindKeyWindow returns the window of key, or nil unless it is contended.
 func (r *Router) FindKeyWindow(key []byte) *flow.Window {
@@ -64,8 +75,9 @@ func (r *Router) handleWaitNotice(waiter *request) {
 	}
 	key := r.contendedKeys[string(command.Key)]
 	if key == nil {
-		key = &contendedKey{window: flow.Window{Floor: flow.KeyFloor, Horizon: flow.KeyHorizon}}
+		key = &contendedKey{position: waiter.position, window: flow.Window{Floor: flow.KeyFloor, Horizon: flow.KeyHorizon}}
 		r.contendedKeys[string(command.Key)] = key
+		r.contendedPositions.add(key.position)
 	}
 	key.noticedAt, key.window.MayExhaust = r.now, key.window.MayExhaust || command.MayExhaust
 	r.moveToWindow(waiter, &key.window, !waiter.isWaiting)
@@ -88,7 +100,12 @@ func (r *request) releaseWindow(now time.Duration, isAnswered bool) {
 }
 
 func (r *Router) pruneContendedKeys() {
-	maps.DeleteFunc(r.contendedKeys, func(_ string, key *contendedKey) bool {
-		return r.now-key.noticedAt > contentionTimeout
-	})
+	r.contendedPositions = positionFilter{}
+	for name, key := range r.contendedKeys {
+		if r.now-key.noticedAt > contentionTimeout {
+			delete(r.contendedKeys, name)
+		} else {
+			r.contendedPositions.add(key.position)
+		}
+	}
 }

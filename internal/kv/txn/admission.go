@@ -177,7 +177,7 @@ func (t *transaction) FindClosedWindow(priority flow.Priority) (closed *flow.Win
 }
 
 func (t *transaction) findKeyWindow(index int) *flow.Window {
-	if !t.worker.router.HasContendedKeys() {
+	if !t.worker.router.MayBeContended(t.keys[index].position) {
 		return nil
 	}
 	return t.worker.router.FindKeyWindow(t.getKey(index))
@@ -237,7 +237,7 @@ func (t *transaction) Refuse(state flow.State) {
 	if state == flow.StateStalled {
 		err = errUnreachable
 	}
-	t.Handler.Finish(Result{Err: err})
+	t.worker.queueResult(t.Handler, Result{Err: err})
 }
 
 // getWaitDeadline returns the deadline of an OpPrewriteFirst. Until that is granted

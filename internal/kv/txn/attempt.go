@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"bytes"
 	"cmp"
 	"time"
 
@@ -68,8 +69,9 @@ func (t *transaction) computePriority(startTS keyspace.Timestamp) keyspace.Times
 func (t *transaction) finish(result Result) {
 	if !t.isFinished {
 		t.isFinished = true
+		result.IsOwnFence = result.Status == kv.StatusFenced && t.fence != nil && bytes.Equal(result.Value, t.fence)
 		t.worker.recordFinish(t, result)
-		t.Handler.Finish(result)
+		t.worker.queueResult(t.Handler, result)
 	}
 }
 

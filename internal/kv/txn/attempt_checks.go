@@ -30,7 +30,8 @@ func (a *attempt) checkScarceKeys() bool {
 			exhaustedCount, exhaustedIndex = exhaustedCount+1, i
 		}
 		// The key's own check would only answer StatusBlocked.
-		if a.firstKey == noKey && (known.isExhausted || isGuarded) && w.router.HasRecentWaiter(a.getKey(i)) {
+		if a.firstKey == noKey && (known.isExhausted || isGuarded) &&
+			w.router.MayBeContended(a.keys[i].position) && w.router.HasRecentWaiter(a.getKey(i)) {
 			a.firstKey = i
 		}
 	}

@@ -82,6 +82,20 @@ func (a *attempt) Prefetch(tag int) {
 	prefetch.Range(uintptr(unsafe.Pointer(a))-unsafe.Offsetof(transaction{}.first), size)
 }
 
+// PrefetchFailure implements router.FailurePrefetcher.
+func (a *attempt) PrefetchFailure(depth int) {
+	if depth == 0 {
+		a.Prefetch(0)
+		return
+	}
+	if depth == 1 {
+		a.prefetchBodies()
+	}
+	if prefetcher, isPrefetcher := a.Handler.(Prefetcher); isPrefetcher {
+		prefetcher.Prefetch(depth - 1)
+	}
+}
+
 // HandleReply implements router.Handler. A prewrite is cancelled when its
 // attempt moves on, so its reply belongs to the current state.
 func (a *attempt) HandleReply(tag int, reply *kv.Reply) {

@@ -80,7 +80,11 @@ func (c *Coordinator) handleReplies(from keyspace.Address, message []byte) {
 	header, replies, err := kv.DecodeReplyHeader(message)
 	if index := uint64(header.Session - c.firstSession); err == nil && index < uint64(len(c.workers)) {
 		w := c.workers[index]
-		w.post(func() { w.router.HandleReplies(from, header, replies) })
+		w.post(func() {
+			if hasValues := w.router.HandleReplies(from, header, replies); !hasValues {
+				c.config.Network.Release(message)
+			}
+		})
 	}
 }
 

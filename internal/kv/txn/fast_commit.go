@@ -1,8 +1,6 @@
 package txn
 
 import (
-	"slices"
-
 	"github.com/jorvik-market/jorvik/internal/base/coverage"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/prefetch"
@@ -66,32 +64,18 @@ func (w *worker) closeBatch() (batchID keyspace.Timestamp) {
 }
 
 // continueLockedAttempts continues the attempts that have got their last lock or their batch's timestamp
-// in this task. Their state has left the CPU cache, so it loads that for a group at a time.
+// in this task. Their state has left the CPU cache, so it loads that ahead.
 func (w *worker) continueLockedAttempts() {
-	for group := range slices.Chunk(w.lockedAttempts, prefetch.GroupSize) {
-		for _, locked := range group {
-			prefetch.Object(locked.transaction)
+	for i := -prefetch.GroupSize; i < len(w.lockedAttempts) && len(w.lockedAttempts) > 0; i++ {
+		if ahead := i + prefetch.GroupSize; ahead < len(w.lockedAttempts) {
+			w.lockedAttempts[ahead].Prefetch(0)
 		}
-		for depth := range 2 {
-			for _, locked := range group {
-				locked.prefetchAnswer(depth)
-			}
-		}
-		for _, locked := range group {
-			locked.chooseCommitPath()
+		if i >= 0 {
+			w.lockedAttempts[i].chooseCommitPath()
 		}
 	}
 	clear(w.lockedAttempts)
 	w.lockedAttempts = w.lockedAttempts[:0]
-}
-
-func (a *attempt) prefetchAnswer(depth int) {
-	if !a.isFast() || !a.batch.isAnswered {
-		return
-	}
-	if prefetcher, isPrefetcher := a.Handler.(Prefetcher); isPrefetcher {
-		prefetcher.Prefetch(depth)
-	}
 }
 
 // chooseCommitPath continues an attempt that has all its locks (S21).

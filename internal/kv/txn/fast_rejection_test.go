@@ -19,6 +19,7 @@ var redeemWrongCoupon = kv.Mutation{Kind: kv.CompareAndPut, Key: couponKey, Expe
 
 func requireFence(t *testing.T, expected kv.Status, actual txn.Result) {
 	t.Helper()
+	actual.IsOwnFence = false // It is set only in the result of the transaction itself.
 	require.Equal(t, txn.Result{Status: kv.StatusFenced, Value: []byte{byte(expected)}}, actual)
 }
 

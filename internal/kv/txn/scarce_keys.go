@@ -3,6 +3,7 @@ package txn
 import (
 	"time"
 
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
 
@@ -29,15 +30,16 @@ func (s *scarcity) isScarce(now time.Duration) bool {
 // isGuarded reports whether every key must pass a check first, so that a failing transaction holds no scarce unit (S34).
 func (s *scarcity) isGuarded(now time.Duration) bool { return s != nil && now < s.guardedUntil }
 
-// scarceKeys only chooses which keys are checked before any is locked. The shard still gives the answer.
-type scarceKeys map[string]*scarcity
+// scarceKeys only chooses which keys are checked before any is locked. The shard still gives the answer,
+// so the rare keys that have the same position may share an entry.
+type scarceKeys map[keyspace.Position]*scarcity
 
 // find returns nil for a key that has not lacked units.
 func (k scarceKeys) find(m *mutations, index int) *scarcity {
 	if !m.keys[index].mayExhaust {
 		return nil
 	}
-	return k[string(m.getKey(index))]
+	return k[m.keys[index].position]
 }
 
 // recordReply takes the status of a check or a prewrite of the key at index.
@@ -66,7 +68,7 @@ func (k scarceKeys) markExhausted(m *mutations, index int, now time.Duration) {
 			clear(k)
 		}
 		known = &scarcity{}
-		k[string(m.getKey(index))] = known
+		k[m.keys[index].position] = known
 	}
 	known.isExhausted, known.scarceUntil = true, now+scarcityTimeout
 }

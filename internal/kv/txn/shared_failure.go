@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/base/coverage"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
 
@@ -12,29 +13,47 @@ import (
 
 var pathFailureShared = coverage.NewPath("bound_failure_shared")
 
-// boundCondition is all of a mutation that decides whether it is out of bounds.
+// boundCondition is all of a mutation that decides whether it is out of bounds, with the position in place of the key.
 type boundCondition struct {
-	key          string
+	position     keyspace.Position
 	delta, bound int64
 }
 
-// boundFailures holds, per MayExhaust condition, a time after which a shard has found it out of bounds.
-// A transaction that was submitted before that time could have got the same reply to its own check.
-type boundFailures map[boundCondition]time.Duration
+// boundFailure has a time after which a shard has found key out of bounds.
+type boundFailure struct {
+	key    string
+	sentAt time.Duration
+}
 
-func (f boundFailures) getSendTime(mutation *kv.Mutation) time.Duration {
-	return f[boundCondition{string(mutation.Key), mutation.Delta, mutation.Bound}]
+// boundFailures holds the latest failure of each MayExhaust condition. A transaction that was submitted
+// before its time could have got the same reply to its own check.
+type boundFailures map[boundCondition]*boundFailure
+
+func getBoundCondition(mutation *kv.Mutation) boundCondition {
+	return boundCondition{keyspace.GetPosition(mutation.Key), mutation.Delta, mutation.Bound}
+}
+
+// find returns nil unless the condition of mutation has failed.
+func (f boundFailures) find(mutation *kv.Mutation) *boundFailure {
+	if failure := f[getBoundCondition(mutation)]; failure != nil && failure.key == string(mutation.Key) {
+		return failure
+	}
+	return nil
 }
 
 // add takes a StatusOutOfBounds for a command that was first sent at or after sentAt.
 func (f boundFailures) add(mutation *kv.Mutation, sentAt time.Duration) {
-	if !mutation.MayExhaust || sentAt <= f.getSendTime(mutation) {
+	if !mutation.MayExhaust || sentAt == 0 {
+		return
+	}
+	if failure := f.find(mutation); failure != nil {
+		failure.sentAt = max(failure.sentAt, sentAt)
 		return
 	}
 	if len(f) >= maxScarceKeyCount {
 		clear(f)
 	}
-	f[boundCondition{string(mutation.Key), mutation.Delta, mutation.Bound}] = sentAt
+	f[getBoundCondition(mutation)] = &boundFailure{string(mutation.Key), sentAt}
 }
 
 func (t *transaction) recordBoundFailure(index int, sentAt time.Duration) {
@@ -47,7 +66,10 @@ func (t *transaction) findSharedFailure() int {
 		return noKey
 	}
 	for i := range t.keys {
-		if t.keys[i].mayExhaust && t.worker.failures.getSendTime(new(t.getMutation(i))) > t.submittedAt {
+		if !t.keys[i].mayExhaust {
+			continue
+		}
+		if failure := t.worker.failures.find(new(t.getMutation(i))); failure != nil && failure.sentAt > t.submittedAt {
 			return i
 		}
 	}

@@ -63,8 +63,8 @@ type Handler interface {
 	Finish(Result)
 }
 
-// Prefetcher is a Handler whose Finish reads memory that has left the CPU cache. Before it finishes a
-// group of transactions, the coordinator calls each handler with depth 0, and then each with depth 1.
+// Prefetcher is a Handler that reads memory which has left the CPU cache. Some time before a call of
+// BuildFence or Finish, the coordinator calls Prefetch with depth 0, and later with depth 1.
 type Prefetcher interface {
 	// Prefetch may read only what it has prefetched at a lower depth.
 	Prefetch(depth int)
@@ -80,8 +80,10 @@ type Result struct {
 	//     Value and CommitTS are its latest version;
 	//   - StatusFenced: the primary has the fence in Value durably, or every recovery writes it (S35);
 	//   - the failed condition, if BuildFence returned nil, or StatusNotFound from Inspect.
-	Status   kv.Status
-	CommitTS keyspace.Timestamp
+	Status kv.Status
+	// IsOwnFence is set if Value equals the fence that this transaction's Handler has built.
+	IsOwnFence bool
+	CommitTS   keyspace.Timestamp
 	// Value is never modified, but holds a whole network message in memory.
 	Value []byte
 }

@@ -29,6 +29,7 @@ type worker struct {
 	slowAttempts
 	// lockedAttempts are in stateLocked, or have just got the timestamp of their batch.
 	lockedAttempts []*attempt
+	results        []queuedResult
 	// openBatch is nil until a fast attempt joins it.
 	openBatch  *batch
 	scarceKeys scarceKeys
@@ -61,6 +62,7 @@ func (w *worker) run(task func()) {
 	task()
 	w.continueLockedAttempts()
 	w.admitQueued()
+	w.deliverResults()
 	gatherTime := max(flow.GetLoadGatherTime(w.starts.GetRate(w.now)), w.router.GetGatherTime())
 	w.scheduleFlush(gatherTime)
 	w.requestTimestamps(gatherTime)

@@ -17,6 +17,7 @@ type (
 	DecodedPlacements = write.DecodedPlacements
 	RequestBuffer     = write.RequestBuffer
 	Batches           = write.Batches
+	BatchReply        = write.BatchReply
 	BatchRequest      = write.BatchRequest
 	Phase             = restore.Phase
 	ClusterState      = restore.ClusterState

@@ -28,13 +28,13 @@ func DecodeDecisionInto(buffer *schema.OrderBuffer, orderID string, result txn.R
 	switch result.Status {
 	case kv.StatusCommitted:
 		// The commit took place during this call, and an order is held when it commits.
-		d.Outcome = NewCommittedOutcome(result.CommitTS, schema.StateHeld)
+		d.Outcome = newCommittedOutcome(result.CommitTS, schema.StateHeld)
 	case kv.StatusExists:
 		if buffer == nil {
 			buffer = new(schema.OrderBuffer)
 		}
 		if d.Record, d.Err = buffer.Decode(orderID, result.Value, result.CommitTS); d.Err == nil {
-			d.Outcome = NewCommittedOutcome(keyspace.Timestamp(d.Record.CommitTs), d.Record.State)
+			d.Outcome = newCommittedOutcome(keyspace.Timestamp(d.Record.CommitTs), d.Record.State)
 		}
 	case kv.StatusFenced:
 		d.Outcome, d.fingerprint, d.Err = schema.DecodeFence(orderID, result.Value)
@@ -58,7 +58,6 @@ func (d *Decision) GetAnswer(request *jorvikv1.PlaceOrderRequest) (schema.Outcom
 	return d.Outcome, d.Err
 }
 
-// NewCommittedOutcome returns the outcome of an order that was placed at commitTS and now has state.
-func NewCommittedOutcome(commitTS keyspace.Timestamp, state jorvikv1.OrderState) schema.Outcome {
+func newCommittedOutcome(commitTS keyspace.Timestamp, state jorvikv1.OrderState) schema.Outcome {
 	return schema.Outcome{Status: jorvikv1.OutcomeStatus_OUTCOME_STATUS_COMMITTED, CommitTS: commitTS, State: state}
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"time"
+	"unsafe"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -150,6 +151,8 @@ func DecodeOrder(orderID string, record []byte, versionTS keyspace.Timestamp) (*
 
 // OrderBuffer is the memory of one decoded order at a time. An order with one line needs only its strings besides.
 type OrderBuffer struct {
+	// Record is a copy of the record, of which the strings of order are parts.
+	Record              string
 	order               jorvikv1.Order
 	placedAt, expiresAt timestamppb.Timestamp
 	firstLine           jorvikv1.OrderLine
@@ -164,7 +167,14 @@ func setTime(message *timestamppb.Timestamp, timestamp keyspace.Timestamp) *time
 
 // Decode is DecodeOrder with a result that is valid until the next call. Its strings stay valid.
 func (b *OrderBuffer) Decode(orderID string, record []byte, versionTS keyspace.Timestamp) (*jorvikv1.Order, error) {
-	reader, text, order := wire.NewReader(record), string(record), &b.order
+	return b.DecodeText(orderID, string(record), versionTS)
+}
+
+// DecodeText is Decode for a record that has been copied already.
+func (b *OrderBuffer) DecodeText(orderID, text string, versionTS keyspace.Timestamp) (*jorvikv1.Order, error) {
+	record := unsafe.Slice(unsafe.StringData(text), len(text)) // A wire.Reader does not write.
+	reader, order := wire.NewReader(record), &b.order
+	b.Record = text
 	readString := func() string {
 		size := len(reader.Bytes())
 		end := len(record) - reader.Len()

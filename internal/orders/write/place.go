@@ -156,12 +156,17 @@ func (p *placement) Prefetch(depth int) {
 		return
 	}
 	prefetch.Object(p.writer.copies.getBucket(p.hash))
-	prefetch.Range(uintptr(unsafe.Pointer(unsafe.StringData(p.orderID))), len(p.orderID))
+	const typicalRequestSize = 96 // An encoded request usually starts with its ID.
+	prefetch.Range(uintptr(unsafe.Pointer(unsafe.StringData(p.orderID))), typicalRequestSize)
 }
 
 func (p *placement) Finish(result txn.Result) {
 	p.writer.unregisterPlacement(p, result)
 	decided := rules.DecodeDecision(p.orderID, result)
+	if result.IsOwnFence { // It has the fingerprint of the request.
+		p.batch.FinishPlacement(p.index, p.orderID, decided.Outcome, decided.Err)
+		return
+	}
 	p.answer(&decided)
 }
 

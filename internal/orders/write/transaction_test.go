@@ -57,7 +57,7 @@ func failOnAnswer[Response any](t require.TestingT) func(Response, error) {
 
 // newCapture returns a capture that awaits its lookup.
 func newCapture(t require.TestingT, writer *Writer, orderID string) *transition {
-	finish := func(_ int, result transitionResult) { failOnAnswer[any](t)(nil, result.err) }
+	finish := func(_ int, result *transitionResult) { failOnAnswer[any](t)(nil, result.err) }
 	return &transition{
 		Lookup: txn.Lookup{Key: schema.AppendKey(nil, schema.TableOrder, orderID)}, orderID: orderID,
 		call: &transitionCall{writer: writer, target: schema.StateCaptured, finish: finish},

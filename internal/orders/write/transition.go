@@ -25,51 +25,66 @@ var (
 
 // CaptureOrder implements OrderService.CaptureOrder.
 func (w *Writer) CaptureOrder(request *jorvikv1.CaptureOrderRequest, done func(*jorvikv1.CaptureOrderResponse, error)) {
-	w.startTransition(request.OrderId, schema.StateCaptured, func(_ int, result transitionResult) {
+	w.startTransition(request.OrderId, schema.StateCaptured, func(_ int, result *transitionResult) {
 		if result.err != nil {
 			done(nil, result.err)
 			return
 		}
-		done(&jorvikv1.CaptureOrderResponse{Order: result.order}, nil)
+		done(&jorvikv1.CaptureOrderResponse{Order: result.decodeOrder(new(schema.OrderBuffer), request.OrderId)}, nil)
 	})
 }
 
 // CancelOrder implements OrderService.CancelOrder.
 func (w *Writer) CancelOrder(request *jorvikv1.CancelOrderRequest, done func(*jorvikv1.CancelOrderResponse, error)) {
-	w.startTransition(request.OrderId, schema.StateCancelled, func(_ int, result transitionResult) {
+	w.startTransition(request.OrderId, schema.StateCancelled, func(_ int, result *transitionResult) {
 		if result.err != nil {
 			done(nil, result.err)
 			return
 		}
-		done(&jorvikv1.CancelOrderResponse{Order: result.order, Outcome: result.outcome.BuildMessage()}, nil)
+		order := result.decodeOrder(new(schema.OrderBuffer), request.OrderId)
+		done(&jorvikv1.CancelOrderResponse{Order: order, Outcome: result.outcome.BuildMessage()}, nil)
 	})
 }
 
-func (w *Writer) startTransition(orderID string, target jorvikv1.OrderState, finish func(int, transitionResult)) {
-	call := &transitionCall{writer: w, orderIDs: []string{orderID}, target: target, includesOrders: true, finish: finish}
-	call.start([]int{0})
+func (w *Writer) startTransition(orderID string, target jorvikv1.OrderState, finish func(int, *transitionResult)) {
+	(&transitionCall{writer: w, orderIDs: []string{orderID}, target: target, finish: finish}).start([]int{0})
 }
 
 // transitionResult is the answer for one order.
 type transitionResult struct {
 	// outcome has the order's state after the call.
 	outcome schema.Outcome
-	// order is nil if the order has not committed, or if the call does not include orders.
-	order *jorvikv1.Order
-	err   error
+	// record is the well-formed version that the call found at versionTS. It is empty if the order has not committed.
+	record    string
+	versionTS keyspace.Timestamp
+	// changeTS, unless zero, is the commit_ts with which the call has replaced that version.
+	changeTS       keyspace.Timestamp
+	isCapturedLate bool
+	err            error
+}
+
+// decodeOrder returns the order after the call, or nil if it has not committed.
+func (r *transitionResult) decodeOrder(buffer *schema.OrderBuffer, orderID string) *jorvikv1.Order {
+	if r.record == "" {
+		return nil
+	}
+	order, _ := buffer.DecodeText(orderID, r.record, r.versionTS)
+	if r.changeTS != 0 {
+		order.State, order.StateCommitTs, order.IsCapturedLate = r.outcome.State, uint64(r.changeTS), r.isCapturedLate
+	}
+	return order
 }
 
 // transitionCall moves the held orders among orderIDs to the final state target.
 type transitionCall struct {
-	writer         *Writer
-	orderIDs       []string
-	target         jorvikv1.OrderState
-	includesOrders bool
-	class          txn.Class
-	// admit, unless nil, may refuse the change of a held order before it has any effect.
-	admit func(index int, held transitionResult) error
-	// finish is called once for each started index, concurrently and in any order.
-	finish func(index int, result transitionResult)
+	writer   *Writer
+	orderIDs []string
+	target   jorvikv1.OrderState
+	class    txn.Class
+	// admit, unless nil, may refuse the change of a held order before it has any effect. held is valid during the call.
+	admit func(index int, result *transitionResult, held *jorvikv1.Order) error
+	// finish is called once for each started index, concurrently and in any order. It may keep result.
+	finish func(index int, result *transitionResult)
 }
 
 // start looks up the orders at indexes. A cancellation's lookup also closes an order ID that has no outcome.
@@ -78,12 +93,12 @@ func (c *transitionCall) start(indexes []int) {
 	transitions, lookups := make([]transition, len(indexes)), make([]*txn.Lookup, 0, len(indexes))
 	keys := schema.Arena{Buffer: make([]byte, 0, typicalKeySize*len(indexes))}
 	for position, index := range indexes {
-		if err := schema.ValidateIdentifier("order_id", c.orderIDs[index]); err != nil {
-			c.finish(index, transitionResult{err: err})
-			continue
-		}
 		t := &transitions[position]
 		t.call, t.index, t.orderID = c, index, c.orderIDs[index]
+		if err := schema.ValidateIdentifier("order_id", t.orderID); err != nil {
+			t.fail(err)
+			continue
+		}
 		t.Key, t.Handler = keys.BuildKey(schema.TableOrder, t.orderID), t
 		if c.target == schema.StateCancelled {
 			t.Fence = schema.AbortedFence
@@ -99,12 +114,10 @@ func (c *transitionCall) start(indexes []int) {
 // value is enough to let at most one transition commit, and no snapshot is needed.
 type transition struct {
 	txn.Lookup
-	call    *transitionCall
-	index   int
-	orderID string
-	// commitTS and order are those of the held order that the transaction changes. order is nil unless the call includes it.
-	commitTS     keyspace.Timestamp
-	order        *jorvikv1.Order
+	call         *transitionCall
+	index        int
+	orderID      string
+	result       transitionResult
 	hasSubmitted bool
 	// isLate is set once the record comes from a snapshot at or after its expires_at.
 	isLate bool
@@ -112,58 +125,54 @@ type transition struct {
 	hasSubmittedLate bool
 }
 
-func (t *transition) fail(err error) { t.call.finish(t.index, transitionResult{err: err}) }
+func (t *transition) finish() { t.call.finish(t.index, &t.result) }
+
+func (t *transition) fail(err error) {
+	t.result = transitionResult{err: err}
+	t.finish()
+}
 
 // HandleLookup implements txn.LookupHandler.
 func (t *transition) HandleLookup(result txn.Result, next txn.Submitter) {
-	scratch := takeScratch()
+	scratch, call := takeScratch(), t.call
 	defer scratches.Put(scratch)
 	var decided rules.Decision
-	call, buffer := t.call, &scratch.order
-	if call.includesOrders || t.isLate { // The record outlives this call.
-		buffer = new(schema.OrderBuffer)
-	}
 	if result.Status != kv.StatusNotFound {
-		decided = rules.DecodeDecisionInto(buffer, t.orderID, result)
+		decided = rules.DecodeDecisionInto(&scratch.order, t.orderID, result)
 	}
-	found := transitionResult{outcome: decided.Outcome, err: decided.Err}
-	if call.includesOrders {
-		found.order = decided.Record
+	if t.result = (transitionResult{outcome: decided.Outcome, err: decided.Err}); decided.Record != nil {
+		t.result.record, t.result.versionTS = scratch.order.Record, result.CommitTS
 	}
 	held := kv.Row{Key: t.Key, Value: result.Value, CommitTS: result.CommitTS}
 	switch record := decided.Record; {
 	case record.GetState().IsReleased() && call.target == schema.StateCancelled:
-		t.finishAfterSettlement(record.Lines, found)
-	case record == nil && found.err == nil && call.target == schema.StateCaptured:
+		settleStock(call.writer.Coordinator, record.Lines, func(err error) {
+			t.result.err = err
+			t.finish()
+		})
+	case record == nil && decided.Err == nil && call.target == schema.StateCaptured:
 		t.fail(status.Errorf(codes.NotFound, "order_id %q has not committed", t.orderID))
 	case record == nil || record.State == call.target:
-		call.finish(t.index, found)
+		t.finish()
 	case record.State != schema.StateHeld:
 		t.fail(status.Errorf(codes.FailedPrecondition, "order_id %q is already in state %s", t.orderID, record.State))
 	case t.isLate:
-		t.captureLate(record, held)
+		t.captureLate(t.result.decodeOrder(new(schema.OrderBuffer), t.orderID), held)
 	case t.hasSubmitted:
 		t.fail(apierror.NewCorruptionError("stock, balance or purchase count of order", t.orderID))
 	default:
 		if call.admit != nil {
-			if err := call.admit(t.index, found); err != nil {
+			if err := call.admit(t.index, &t.result, record); err != nil {
 				t.fail(err)
 				return
 			}
 		}
-		t.hasSubmitted, t.commitTS, t.order = true, held.CommitTS, found.order
+		t.hasSubmitted = true
 		scratch.keys.Buffer = scratch.keys.Buffer[:0]
 		scratch.mutations = rules.AppendTransition(scratch.mutations[:0], &scratch.keys, record, held, call.target)
 		scratch.transaction[0] = t.buildTransaction(scratch.mutations)
 		next.Submit(scratch.transaction[:])
 	}
-}
-
-// finishAfterSettlement answers the repeat of a cancellation once its units are on sale.
-func (t *transition) finishAfterSettlement(lines []*jorvikv1.OrderLine, found transitionResult) {
-	settleStock(t.call.writer.Coordinator, lines, func(err error) {
-		t.call.finish(t.index, transitionResult{outcome: found.outcome, order: found.order, err: err})
-	})
 }
 
 // captureLate refuses a capture after expires_at, unless the hold is a restored one whose expiry is suspended.
@@ -199,8 +208,6 @@ func (*transition) BuildFence(int, kv.Status) []byte { return nil }
 func (t *transition) Prefetch(depth int) {
 	if depth == 0 {
 		prefetch.Object(t)
-	} else {
-		prefetch.Object(t.order)
 	}
 }
 
@@ -209,11 +216,8 @@ func (t *transition) Finish(result txn.Result) {
 	coordinator := t.call.writer.Coordinator
 	switch {
 	case result.Status == kv.StatusCommitted:
-		if t.order != nil {
-			t.order.State, t.order.StateCommitTs = t.call.target, uint64(result.CommitTS)
-			t.order.IsCapturedLate = t.hasSubmittedLate
-		}
-		t.call.finish(t.index, transitionResult{outcome: rules.NewCommittedOutcome(t.commitTS, t.call.target), order: t.order})
+		t.result.outcome.State, t.result.changeTS, t.result.isCapturedLate = t.call.target, result.CommitTS, t.hasSubmittedLate
+		t.finish()
 	case errors.Is(result.Err, txn.ErrCommitDeadline):
 		// Another capture may have committed in time. A read waits for its lock, and makes any later lock too late (S18).
 		pathCaptureTooLate.Record()

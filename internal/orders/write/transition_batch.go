@@ -27,18 +27,14 @@ type Batches struct {
 	MaxReplySize int
 }
 
-// CaptureOrders implements OrderService.BatchCaptureOrders.
-func (b Batches) CaptureOrders(request *jorvikv1.BatchCaptureOrdersRequest, done func(*jorvikv1.BatchCaptureOrdersResponse, error)) {
-	b.run(request, schema.StateCaptured, func(results []*jorvikv1.BatchResult, err error) {
-		done(&jorvikv1.BatchCaptureOrdersResponse{Results: results}, err)
-	})
+// CaptureOrders runs OrderService.BatchCaptureOrders.
+func (b Batches) CaptureOrders(request *jorvikv1.BatchCaptureOrdersRequest, done func(*BatchReply, error)) {
+	b.run(request, schema.StateCaptured, done)
 }
 
-// CancelOrders implements OrderService.BatchCancelOrders.
-func (b Batches) CancelOrders(request *jorvikv1.BatchCancelOrdersRequest, done func(*jorvikv1.BatchCancelOrdersResponse, error)) {
-	b.run(request, schema.StateCancelled, func(results []*jorvikv1.BatchResult, err error) {
-		done(&jorvikv1.BatchCancelOrdersResponse{Results: results}, err)
-	})
+// CancelOrders runs OrderService.BatchCancelOrders.
+func (b Batches) CancelOrders(request *jorvikv1.BatchCancelOrdersRequest, done func(*BatchReply, error)) {
+	b.run(request, schema.StateCancelled, done)
 }
 
 // BatchRequest is the request of either batch call.
@@ -50,18 +46,22 @@ type BatchRequest interface {
 // transitionBatch is one batch call in progress.
 type transitionBatch struct {
 	transitionCall
-	reply *batchReply
+	reply *BatchReply
 	// indexes is the order in which the orders start.
 	indexes       []int
 	deadline      time.Duration
 	finishedCount atomic.Int64
-	done          func([]*jorvikv1.BatchResult, error)
+	done          func(*BatchReply, error)
 }
 
-func (b Batches) run(request BatchRequest, target jorvikv1.OrderState, done func([]*jorvikv1.BatchResult, error)) {
+func (b Batches) run(request BatchRequest, target jorvikv1.OrderState, done func(*BatchReply, error)) {
 	w, orderIDs := b.Writer, request.GetOrderIds()
-	if err := schema.ValidateBatchSize("order_ids", len(orderIDs)); err != nil || len(orderIDs) == 0 {
+	if err := schema.ValidateBatchSize("order_ids", len(orderIDs)); err != nil {
 		done(nil, err)
+		return
+	}
+	if len(orderIDs) == 0 {
+		done(new(BatchReply), nil)
 		return
 	}
 	batch := &transitionBatch{
@@ -70,7 +70,7 @@ func (b Batches) run(request BatchRequest, target jorvikv1.OrderState, done func
 		indexes: rand.New(w.Runtime).Perm(len(orderIDs)),
 	}
 	batch.transitionCall = transitionCall{
-		writer: w, orderIDs: orderIDs, target: target, includesOrders: request.GetIncludeOrders(), class: txn.ClassBatched,
+		writer: w, orderIDs: orderIDs, target: target, class: txn.ClassBatched,
 		admit: batch.reply.admitChange, finish: batch.finishOrder,
 	}
 	batch.startOrders(batch.indexes[:min(len(orderIDs), MaxBatchConcurrency)])
@@ -83,16 +83,16 @@ func (b *transitionBatch) startOrders(indexes []int) {
 	}
 	for _, index := range indexes {
 		err := cmp.Or(schema.ValidateIdentifier("order_id", b.orderIDs[index]), apierror.ErrOverloaded)
-		b.finishOrder(index, transitionResult{err: err})
+		b.finishOrder(index, &transitionResult{err: err})
 	}
 }
 
-func (b *transitionBatch) finishOrder(index int, result transitionResult) {
+func (b *transitionBatch) finishOrder(index int, result *transitionResult) {
 	b.reply.setResult(index, result)
 	finishedCount := int(b.finishedCount.Add(1))
 	switch end := MaxBatchConcurrency + finishedCount; {
 	case finishedCount == len(b.indexes):
-		b.done(b.reply.listResults(), nil)
+		b.done(b.reply, nil)
 	case finishedCount%batchRefillSize == 0 && end-batchRefillSize < len(b.indexes):
 		b.startOrders(b.indexes[end-batchRefillSize : min(end, len(b.indexes))])
 	}

@@ -112,10 +112,10 @@ func TestRepeatedBatchReachesEveryHealthyOrder(t *testing.T) {
 	}
 	for range 10 {
 		request := &jorvikv1.BatchCaptureOrdersRequest{OrderIds: openIDs}
-		Batches{writer, math.MaxInt}.CaptureOrders(request, func(response *jorvikv1.BatchCaptureOrdersResponse, err error) {
+		Batches{writer, math.MaxInt}.CaptureOrders(request, func(reply *BatchReply, err error) {
 			require.NoError(t, err)
 			openIDs = nil
-			for index, result := range response.Results {
+			for index, result := range reply.ListResults() {
 				if codes.Code(result.ErrorCode) != codes.NotFound {
 					openIDs = append(openIDs, request.OrderIds[index])
 				}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"google.golang.org/protobuf/proto"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
@@ -71,12 +72,34 @@ func (s orderServer) getBatches(ctx context.Context) order.Batches {
 	return order.Batches{Writer: s.orders.Writer, MaxReplySize: order.MaxGRPCReplySize}
 }
 
+// buildBatchResults returns the results of an HTTP call. Those of a gRPC call need no messages: it
+// encodes them into the unknown fields of response, which the codec copies as they are.
+func buildBatchResults(ctx context.Context, reply *order.BatchReply, response proto.Message) []*jorvikv1.BatchResult {
+	if _, isHTTP := runtime.HTTPPathPattern(ctx); isHTTP {
+		return reply.ListResults()
+	}
+	response.ProtoReflect().SetUnknown(reply.EncodeResults())
+	return nil
+}
+
 func (s orderServer) BatchCaptureOrders(ctx context.Context, request *jorvikv1.BatchCaptureOrdersRequest) (*jorvikv1.BatchCaptureOrdersResponse, error) {
-	return invokeWrite(ctx, s.Gateway, security.RoleOrder, s.getBatches(ctx).CaptureOrders, request)
+	reply, err := invokeWrite(ctx, s.Gateway, security.RoleOrder, s.getBatches(ctx).CaptureOrders, request)
+	if err != nil {
+		return nil, err
+	}
+	response := new(jorvikv1.BatchCaptureOrdersResponse)
+	response.Results = buildBatchResults(ctx, reply, response)
+	return response, nil
 }
 
 func (s orderServer) BatchCancelOrders(ctx context.Context, request *jorvikv1.BatchCancelOrdersRequest) (*jorvikv1.BatchCancelOrdersResponse, error) {
-	return invokeWrite(ctx, s.Gateway, security.RoleOrder, s.getBatches(ctx).CancelOrders, request)
+	reply, err := invokeWrite(ctx, s.Gateway, security.RoleOrder, s.getBatches(ctx).CancelOrders, request)
+	if err != nil {
+		return nil, err
+	}
+	response := new(jorvikv1.BatchCancelOrdersResponse)
+	response.Results = buildBatchResults(ctx, reply, response)
+	return response, nil
 }
 
 func (s orderServer) RefundOrder(ctx context.Context, request *jorvikv1.RefundOrderRequest) (*jorvikv1.RefundOrderResponse, error) {
