@@ -38,8 +38,11 @@ func BeginSection(buffer []byte) (extended []byte, start int) {
 }
 
 // EndSection fills in the length of the section that began at start.
-func EndSection(buffer []byte, start int) []byte {
-	binary.LittleEndian.PutUint32(buffer[start-4:], uint32(len(buffer)-start))
+func EndSection(buffer []byte, start int) []byte { return EndSplitSection(buffer, start, 0) }
+
+// EndSplitSection is EndSection for a section whose last restSize bytes follow in another buffer.
+func EndSplitSection(buffer []byte, start, restSize int) []byte {
+	binary.LittleEndian.PutUint32(buffer[start-4:], uint32(len(buffer)-start+restSize))
 	return buffer
 }
 

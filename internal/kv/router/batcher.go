@@ -49,7 +49,7 @@ func (r *Router) Flush(batchID keyspace.Timestamp) {
 			r.markSuspect(target)
 			continue
 		}
-		if len(r.message) >= targetMessageSize {
+		if r.getMessageSize() >= targetMessageSize {
 			r.sendMessage(target.leader)
 		}
 		r.appendBatches(target, batchID)

@@ -1,8 +1,6 @@
 package router
 
 import (
-	"bytes"
-
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/wire"
 	"github.com/jorvik-market/jorvik/internal/kv"
@@ -11,6 +9,19 @@ import (
 
 // targetMessageSize starts a new message, well below the transport's limit.
 const targetMessageSize = 512 << 10
+
+// messageParts holds the queues that a message includes, so that only the network copies them.
+type messageParts struct {
+	attachments  []attachment
+	attachedSize int
+	parts        [][]byte
+}
+
+// attachment is commands that belong at offset in Router.message.
+type attachment struct {
+	offset   int
+	commands []byte
+}
 
 // appendBatches adds the queued commands of target to the message, and marks their section as sent.
 func (r *Router) appendBatches(target *shard, batchID keyspace.Timestamp) {
@@ -33,13 +44,13 @@ func (r *Router) appendBatches(target *shard, batchID keyspace.Timestamp) {
 	}
 	if len(target.encodedIDs) > 0 {
 		start = r.reserveMessageSpace(target, start, len(target.encoded))
-		r.message = append(r.message, target.encoded...)
-		commands := r.message[len(r.message)-len(target.encoded):]
 		for _, offset := range target.openBatchOffsets {
-			kv.SetBatchID(commands[offset:], batchID)
+			kv.SetBatchID(target.encoded[offset:], batchID)
 		}
+		r.attachments = append(r.attachments, attachment{len(r.message), target.encoded})
+		r.attachedSize += len(target.encoded)
 	}
-	wire.EndSection(r.message, start)
+	wire.EndSplitSection(r.message, start, len(target.encoded))
 	sent.isSent, sent.sentAt = true, r.now
 	target.section, target.sentCount = nil, target.sentCount+sent.openCount
 	target.clear()
@@ -47,7 +58,7 @@ func (r *Router) appendBatches(target *shard, batchID keyspace.Timestamp) {
 
 // reserveMessageSpace starts a new message if size more bytes would fill this one, and returns the start of the open batch.
 func (r *Router) reserveMessageSpace(target *shard, start, size int) (newStart int) {
-	if len(r.message)+size < targetMessageSize {
+	if r.getMessageSize()+size < targetMessageSize {
 		return start
 	}
 	if len(r.message) == start { // An empty batch would be a probe.
@@ -66,9 +77,18 @@ func (r *Router) beginBatch(id keyspace.ShardID) (start int) {
 	return start
 }
 
+func (r *Router) getMessageSize() int { return len(r.message) + r.attachedSize }
+
 func (r *Router) sendMessage(to keyspace.Address) {
-	r.config.Network.Send(to, transport.ChannelShardRequest, bytes.Clone(r.message))
-	r.message = r.message[:0]
+	start := 0
+	for _, attached := range r.attachments {
+		r.parts, start = append(r.parts, r.message[start:attached.offset], attached.commands), attached.offset
+	}
+	r.parts = append(r.parts, r.message[start:])
+	r.config.Network.Send(to, transport.ChannelShardRequest, r.parts...)
+	clear(r.parts)
+	clear(r.attachments)
+	r.message, r.messageParts = r.message[:0], messageParts{attachments: r.attachments[:0], parts: r.parts[:0]}
 }
 
 // sendProbe asks one node whether it leads the shard.

@@ -79,9 +79,11 @@ func (t *requestTable) find(id kv.RequestID) *request {
 }
 
 func (t *requestTable) remove(removed *request) {
-	*removed = request{id: removed.id}
+	id := removed.id
+	*removed = request{}
+	removed.id = id
 	t.openCount--
-	block := uint32(removed.id%(1<<slotBits)) / blockSize
+	block := uint32(id%(1<<slotBits)) / blockSize
 	if t.pendingCounts[block]--; t.pendingCounts[block] == 0 {
 		t.freeBlocks = append(t.freeBlocks, block)
 	}

@@ -58,6 +58,7 @@ type Router struct {
 	unrouted      []kv.RequestID
 	unroutedSlots slotCursor
 	batcher
+	messageParts
 	// replies is the scratch space of HandleReplies.
 	replies [replyGroupSize]decodedReply
 	// listedReply is the scratch space of a commitList, and spareLists are those that may be reused.

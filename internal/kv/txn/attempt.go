@@ -48,7 +48,8 @@ type options struct {
 
 // initialize appends the encoded mutations of request to arena.
 func (t *transaction) initialize(arena []byte, request *Transaction) (extended []byte) {
-	t.options = options{request.Handler, request.CommitDeadline, request.MayCommitFast, request.LocksPrimaryFirst, request.Class}
+	t.Handler, t.CommitDeadline, t.Class = request.Handler, request.CommitDeadline, request.Class
+	t.MayCommitFast, t.LocksPrimaryFirst = request.MayCommitFast, request.LocksPrimaryFirst
 	for i := range request.Mutations {
 		if request.Mutations[i].MayExhaust {
 			t.stockKeyCount++

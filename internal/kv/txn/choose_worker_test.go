@@ -3,6 +3,7 @@ package txn
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -32,5 +33,25 @@ func TestWorkersRotateUnlessALargeClusterHasAnIdleOne(t *testing.T) {
 		}
 		chosen := []int{slices.Index(c.workers, c.chooseWorker()), slices.Index(c.workers, c.chooseWorker())}
 		require.ElementsMatch(t, test.expected, chosen, name)
+	}
+}
+
+func TestOnlyTheWorkersThatTheLoadNeedsAreChosen(t *testing.T) {
+	c := &Coordinator{config: Config{Directory: sizedDirectory(1)}, workers: []*worker{{}, {}, {}, {}}}
+	c.rotation.workerCount = len(c.workers)
+	var now time.Duration
+	for _, step := range []struct{ demandPercent, expectedCount int }{
+		{5, 1}, {70, 1}, {80, 2}, {55, 2}, {45, 1}, {200, 3}, {1000, 4}, {120, 3}, {0, 1},
+	} {
+		chosen := map[*worker]bool{}
+		for range 5 {
+			clear(chosen)
+			for range 12 {
+				chosen[c.chooseWorker()] = true
+			}
+			now += loadPeriod
+			c.rotation.recordTask(now-loadPeriod*time.Duration(min(step.demandPercent/len(chosen), 100))/100, now)
+		}
+		require.Len(t, chosen, step.expectedCount, "a demand of %d%% of one loop", step.demandPercent)
 	}
 }

@@ -39,6 +39,8 @@ type Config struct {
 	IsFastCommitDisabled bool
 	// LoopCount is the number of workers; the default is 1.
 	LoopCount int
+	// RestsIdleLoops keeps work from the workers that the load does not need. It needs a clock that advances during tasks.
+	RestsIdleLoops bool
 	// AbandonRate is the share of ClassFaultInjected attempts that stop at a
 	// random step without cleaning up. It is zero except in fault tests, because
 	// each such transaction ends with ErrUnavailable (journal/gateway.md).
@@ -54,6 +56,7 @@ type Coordinator struct {
 	firstSession kv.SessionID
 	workers      []*worker
 	nextWorker   atomic.Uint64
+	rotation     rotation
 	lastPushTS   atomic.Uint64
 }
 
@@ -66,6 +69,9 @@ func NewCoordinator(config Config) *Coordinator {
 		workerLoop := config.Runtime.NewLoop(fmt.Sprintf("coordinator-%d", i))
 		c.workers = append(c.workers, newWorker(&c.config, workerLoop, c.firstSession+kv.SessionID(i)))
 		c.workers[i].lastPushTS = &c.lastPushTS
+	}
+	if c.rotation.workerCount = len(c.workers); config.RestsIdleLoops && len(c.workers) > 1 {
+		c.workers[0].rotation = &c.rotation
 	}
 	config.Network.Handle(transport.ChannelShardReply, c.handleReplies)
 	config.Network.OnDisconnect(func(peer keyspace.Address) {
@@ -104,7 +110,7 @@ func (c *Coordinator) chooseWorker() *worker {
 			}
 		}
 	}
-	return c.workers[c.nextWorker.Add(1)%uint64(len(c.workers))]
+	return c.workers[c.nextWorker.Add(1)%uint64(len(c.workers)-int(c.rotation.restingCount.Load()))]
 }
 
 // IsOverloaded reports that no worker has time for more. The caller should then refuse

@@ -58,11 +58,14 @@ func TestEveryRequestRecoversAnAnsweredRejection(t *testing.T) {
 			order := s.submitOrder(takeUnit, redeem)
 			prewrite.deliver()
 			requireFence(t, kv.StatusOutOfBounds, order.Result)
+			require.True(t, order.IsOwnFence)
 			s.host.Kill()
 			s.restockUnit()
 			prewrite.release() // Its duplicate would complete the locks.
 
-			requireFence(t, kv.StatusOutOfBounds, meetLock(s))
+			found := meetLock(s)
+			requireFence(t, kv.StatusOutOfBounds, found)
+			require.False(t, found.IsOwnFence)
 			s.requireNoEffects(1)
 		})
 	}

@@ -1,6 +1,8 @@
 package txn
 
 import (
+	"slices"
+
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/prefetch"
 	"github.com/jorvik-market/jorvik/internal/kv"
@@ -39,14 +41,12 @@ func measureBodies(requested []kv.Mutation) (size int) {
 func (m *mutations) encode(arena []byte, requested []kv.Mutation) (extended []byte) {
 	start := len(arena)
 	var primary []byte
-	m.keys = m.inlineKeys[:0]
+	m.keys = slices.Grow(m.inlineKeys[:0], len(requested))[:len(requested)]
 	for i := range requested {
-		mutation := &requested[i]
+		mutation, key := &requested[i], &m.keys[i]
 		arena, primary = mutation.AppendBody(arena, primary), requested[0].Key
-		m.keys = append(m.keys, keySummary{
-			position: keyspace.GetPosition(mutation.Key), bodyEnd: uint32(len(arena) - start),
-			kind: mutation.Kind, mayExhaust: mutation.MayExhaust, isAwaited: mutation.IsAwaited,
-		})
+		key.position, key.bodyEnd = keyspace.GetPosition(mutation.Key), uint32(len(arena)-start)
+		key.kind, key.mayExhaust, key.isAwaited = mutation.Kind, mutation.MayExhaust, mutation.IsAwaited
 	}
 	m.bodies = arena[start:len(arena):len(arena)]
 	return arena

@@ -22,6 +22,8 @@ type worker struct {
 	instant loop.Instant
 	// openCount estimates the started and queued transactions, for other goroutines.
 	openCount atomic.Int64
+	// rotation is nil unless the worker's load decides how many are in use.
+	rotation *rotation
 
 	admission
 	timestamps
@@ -67,6 +69,9 @@ func (w *worker) run(task func()) {
 	w.scheduleFlush(gatherTime)
 	w.requestTimestamps(gatherTime)
 	w.openCount.Store(int64(w.activeCount + w.queues.GetQueuedCount()))
+	if w.rotation != nil {
+		w.rotation.recordTask(w.now, w.config.Runtime.Now())
+	}
 }
 
 func (w *worker) scheduleFlush(gatherTime time.Duration) {

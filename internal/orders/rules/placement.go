@@ -13,39 +13,45 @@ import (
 // stock, the coupon if any, the balance with the hold, and the purchased counter of
 // each line with a limit. classifyRejection depends on the order.
 func AppendPlacementMutations(mutations []kv.Mutation, a *schema.Arena, request *jorvikv1.PlaceOrderRequest) []kv.Mutation {
+	// Each is filled in place, because copying the structures would take as long as building their keys.
+	add := func(kind kv.MutationKind, key []byte) *kv.Mutation {
+		mutations = append(mutations, kv.Mutation{})
+		added := &mutations[len(mutations)-1]
+		added.Kind, added.Key = kind, key
+		return added
+	}
 	orderKey := a.BuildKey(schema.TableOrder, request.OrderId)
-	record := a.Commit(schema.AppendHeldRecord(a.Buffer, request))
-	mutations = append(mutations, kv.Mutation{Kind: kv.Insert, Key: orderKey, Value: record})
+	add(kv.Insert, orderKey).Value = a.Commit(schema.AppendHeldRecord(a.Buffer, request))
 	for _, line := range request.Lines {
-		stock := newAddition(a.BuildKey(schema.TableStock, line.ItemId), -line.Quantity)
-		stock.MayExhaust = true
-		mutations = append(mutations, stock)
+		stock := add(kv.Add, a.BuildKey(schema.TableStock, line.ItemId))
+		stock.Delta, stock.Bound, stock.MayExhaust = -line.Quantity, getBound(-line.Quantity), true
 	}
 	if request.CouponCode != "" {
-		mutations = append(mutations, kv.Mutation{
-			Kind:  kv.CompareAndPut,
-			Key:   a.BuildKey(schema.TableCoupon, request.CouponCode),
-			Value: orderKey[keyspace.PrefixSize:],
-		})
+		add(kv.CompareAndPut, a.BuildKey(schema.TableCoupon, request.CouponCode)).Value = orderKey[keyspace.PrefixSize:]
 	}
-	balance := newAddition(a.BuildKey(schema.TableShopper, request.ShopperId), -request.Amount)
+	balance := add(kv.Add, a.BuildKey(schema.TableShopper, request.ShopperId))
+	balance.Delta, balance.Bound = -request.Amount, getBound(-request.Amount)
 	balance.Value = a.Commit(schema.AppendHold(a.Buffer, schema.StateHeld, request.Amount))
-	mutations = append(mutations, balance)
 	for _, line := range request.Lines {
 		if line.PerShopperLimit > 0 {
-			key := a.BuildPurchasedKey(request.ShopperId, request.SaleId, line.ItemId)
-			mutations = append(mutations, kv.Mutation{Kind: kv.AddOrCreate, Key: key, Delta: line.Quantity, Bound: line.PerShopperLimit})
+			purchased := add(kv.AddOrCreate, a.BuildPurchasedKey(request.ShopperId, request.SaleId, line.ItemId))
+			purchased.Delta, purchased.Bound = line.Quantity, line.PerShopperLimit
 		}
 	}
 	return mutations
 }
 
+// getBound returns the Bound that keeps a counter within [0, MaxInt64].
+func getBound(delta int64) int64 {
+	if delta < 0 {
+		return 0
+	}
+	return math.MaxInt64
+}
+
 // newAddition returns an Add that keeps its counter within [0, MaxInt64].
 func newAddition(key []byte, delta int64) kv.Mutation {
-	if delta < 0 {
-		return kv.Mutation{Kind: kv.Add, Key: key, Delta: delta}
-	}
-	return kv.Mutation{Kind: kv.Add, Key: key, Delta: delta, Bound: math.MaxInt64}
+	return kv.Mutation{Kind: kv.Add, Key: key, Delta: delta, Bound: getBound(delta)}
 }
 
 // BuildRejectionFence returns the fence for the failure of a placement's mutation, or nil if no business rule has failed.

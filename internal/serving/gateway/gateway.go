@@ -38,8 +38,8 @@ const (
 	flushTimeout = 2 * time.Second
 	// pollInterval is how often readiness, and the end of a drain, are checked.
 	pollInterval = 50 * time.Millisecond
-	// Each coordinator loop batches on its own, so more loops mean smaller messages.
-	coresPerCoordinatorLoop = 6
+	// The coordinator's loops take a third to a half of a gateway's CPU.
+	coresPerCoordinatorLoop = 3
 )
 
 // Config configures a gateway, which takes ownership of the listeners.
@@ -124,7 +124,8 @@ func Start(config Config) *Gateway {
 	g.oracle = tso.NewClient(tso.ClientConfig{Runtime: system, Network: g.monitor, Locator: g.metadata.Locator()})
 	g.coordinator = txn.NewCoordinator(txn.Config{
 		Runtime: system, Network: g.monitor, Directory: g.metadata, Oracle: g.oracle, IsSlow: g.monitor.IsSuspect,
-		LoopCount: 1 + (runtime.GOMAXPROCS(0)-1)/coresPerCoordinatorLoop, AbandonRate: config.AbandonRate,
+		LoopCount: 1 + (runtime.GOMAXPROCS(0)-1)/coresPerCoordinatorLoop, RestsIdleLoops: true,
+		AbandonRate:          config.AbandonRate,
 		IsFastCommitDisabled: config.IsFastCommitDisabled,
 	})
 	g.orders = order.NewService(order.Config{Runtime: system, Coordinator: g.coordinator, Metadata: g.metadata})

@@ -22,7 +22,8 @@ const (
 	// unreachableTimeout ends a run whose gateways are all gone after the end of the schedule.
 	unreachableTimeout = 10 * time.Second
 	// Rates per sender at which its goroutines and its connection are mostly idle.
-	streamSenderRate = 100_000
+	streamSenderRate = 250_000
+	clientSenderRate = 100_000
 	callSenderRate   = 15_000
 	// linesPerOrderCost lines cost a sender as much as an order.
 	linesPerOrderCost = 4
@@ -179,8 +180,12 @@ func (r *run) chooseSenderCount() int {
 		return r.SenderCount
 	}
 	senderRate := float64(callSenderRate)
-	if r.Interface == InterfaceStream || r.Interface == InterfaceClient {
+	switch r.Interface {
+	case InterfaceStream:
 		senderRate = streamSenderRate
+	case InterfaceClient:
+		senderRate = clientSenderRate
+	default:
 	}
 	senderRate /= max(1, float64(r.Spec.MinLines+max(r.Spec.MinLines, r.Spec.MaxLines))/2/linesPerOrderCost)
 	return r.countConnections(r.getPeakRate() / senderRate)

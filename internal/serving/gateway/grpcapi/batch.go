@@ -64,19 +64,19 @@ type batchExtent struct {
 // measureBatch returns the longest prefix of message that costs at most maxCost, and has at least one order if there is
 // any. It checks the encoding of those orders, and fills their spans. countOrders has found len(spans) orders in message.
 func measureBatch(message []byte, maxCost int64, spans []orderSpan) (extent batchExtent, err error) {
-	for fields := (fieldReader{data: message, end: len(message)}); fields.next(); {
+	var fields, order, line fieldReader
+	for fields.open(message, 0, len(message)); fields.next(); {
 		if fields.tag != tagBatchOrder {
 			continue
 		}
 		span, lineCount := orderSpan{start: int32(fields.valueStart), end: int32(fields.offset)}, 0
-		order := fields.enterMessage()
-		for order.next() {
+		for order.openField(&fields); order.next(); {
 			switch {
 			case order.tag == tagOrderID:
 				span.idStart, span.idEnd = int32(order.valueStart), int32(order.offset)
 			case order.tag == tagLine && lineCount <= jorvikv1.MaxLineCount:
 				lineCount++
-				line := order.enterMessage()
+				line.openField(&order)
 				if err := line.skipFields(); err != nil {
 					return extent, err
 				}
@@ -120,9 +120,11 @@ const (
 // Of an order with too many lines it keeps one line more than validation accepts.
 func (b *orderBatch) GetRequest(index int, buffer *order.RequestBuffer) *jorvikv1.PlaceOrderRequest {
 	request, lineCount := &buffer.Request, 0
-	*request = jorvikv1.PlaceOrderRequest{}
+	request.OrderId, request.ShopperId, request.CouponCode, request.SaleId = "", "", "", ""
+	request.Amount, request.HoldTimeoutMs, request.IsFree = 0, 0, false
 	data := unsafe.Slice(unsafe.StringData(b.text), len(b.text)) // A fieldReader does not write.
-	for fields := (fieldReader{data: data, offset: int(b.spans[index].start), end: int(b.spans[index].end)}); fields.next(); {
+	var fields fieldReader
+	for fields.open(data, int(b.spans[index].start), int(b.spans[index].end)); fields.next(); {
 		switch fields.tag {
 		case tagOrderID:
 			request.OrderId = fields.getString(b.text)
@@ -155,8 +157,9 @@ func (b *orderBatch) GetRequest(index int, buffer *order.RequestBuffer) *jorvikv
 
 // decodeLine decodes the current field of order.
 func (b *orderBatch) decodeLine(order *fieldReader, line *jorvikv1.OrderLine) {
-	*line = jorvikv1.OrderLine{}
-	for fields := order.enterMessage(); fields.next(); {
+	line.ItemId, line.Quantity, line.PerShopperLimit = "", 0, 0
+	var fields fieldReader
+	for fields.openField(order); fields.next(); {
 		switch fields.tag {
 		case tagItemID:
 			line.ItemId = fields.getString(b.text)

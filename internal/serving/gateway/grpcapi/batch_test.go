@@ -37,8 +37,11 @@ func decodeMessage(message []byte, maxCost int64) (orders []*jorvikv1.PlaceOrder
 		}
 		batch := &orderBatch{text: string(message[:extent.size]), spans: spans[:extent.orderCount]}
 		for index := range batch.spans {
-			// The lines of another order remain in the buffer.
+			// Another order remains in the buffer.
 			buffer := &order.RequestBuffer{Lines: []*jorvikv1.OrderLine{{ItemId: "other", Quantity: 7, PerShopperLimit: 7}}}
+			buffer.Request = jorvikv1.PlaceOrderRequest{
+				OrderId: "a", ShopperId: "b", CouponCode: "c", SaleId: "d", Amount: 1, HoldTimeoutMs: 2, IsFree: true,
+			}
 			if orders = append(orders, batch.GetRequest(index, buffer)); buffer.Request.OrderId != batch.GetOrderID(index) {
 				return nil, fmt.Errorf("order ID %q differs from %q in the request", batch.GetOrderID(index), buffer.Request.OrderId)
 			}

@@ -68,8 +68,12 @@ func (r *fieldReader) readAnyField() bool {
 
 func (r *fieldReader) getString(text string) string { return text[r.valueStart:r.offset] }
 
-func (r *fieldReader) enterMessage() fieldReader {
-	return fieldReader{data: r.data, offset: r.valueStart, end: r.offset}
+// open sets the fields one by one, because a copy of a whole reader costs as much as reading an order.
+func (r *fieldReader) open(data []byte, start, end int) { r.data, r.offset, r.end = data, start, end }
+
+// openField opens the message in the current field of outer.
+func (r *fieldReader) openField(outer *fieldReader) {
+	r.open(outer.data, outer.valueStart, outer.offset)
 }
 
 // countProtobufFields counts the top-level fields, where every repeated field of a unary
