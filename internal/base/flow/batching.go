@@ -10,7 +10,9 @@ const (
 
 	// gatherTimePerRate is the gather time for each transaction per second.
 	gatherTimePerRate = 150 * time.Nanosecond
-	maxLoadGatherTime = 2 * time.Millisecond
+	// Beyond busyGatherTime the time grows a third as fast, up to maxLoadGatherTime at 80,000 transactions per second.
+	busyGatherTime    = 2 * time.Millisecond
+	maxLoadGatherTime = 4 * time.Millisecond
 	// MinGatherTime is the shortest delay that is worth a timer, which may fire 1 ms late.
 	MinGatherTime = 500 * time.Microsecond
 
@@ -24,12 +26,19 @@ const (
 	// and from half of that rate at half of that interval.
 	pacedCommandRate = 10_000
 	roundPeriod      = 3 * time.Millisecond
+	// From peakCommandRate on, CPU limits a node, and all of its rounds start at intervals of peakRoundPeriod.
+	peakCommandRate = 200_000
+	peakRoundPeriod = 2 * roundPeriod
+	// MaxCountedBatchSize is the most that one batch adds to a command rate. A bulk call
+	// fills a round by itself, and would gain nothing from a wait.
+	MaxCountedBatchSize = 128
 )
 
 // GetLoadGatherTime returns the time between the flushes of a coordinator loop
 // that starts transactionRate transactions per second.
 func GetLoadGatherTime(transactionRate int) time.Duration {
-	return min(time.Duration(transactionRate)*gatherTimePerRate, maxLoadGatherTime)
+	proportional := time.Duration(transactionRate) * gatherTimePerRate
+	return min(proportional, max(busyGatherTime, proportional/3), maxLoadGatherTime)
 }
 
 // GetFanOutGatherTime returns the time between flushes to nodeCount nodes. A flush
@@ -46,19 +55,24 @@ func UpdateReplyLatency(average, sample time.Duration) time.Duration {
 	return average + (min(sample, 2*average+time.Millisecond)-average)/64
 }
 
-// GetNextRoundTime returns when a leader whose last round started at startedAt may start
-// another beside it. commandRate counts the node's commands per second that a caller waits for.
-// The times are multiples of a period, so that a node's shards share packets and fsyncs.
-func GetNextRoundTime(startedAt time.Duration, commandRate int) time.Duration {
-	period := roundPeriod
+// GetNextRoundTime returns when a leader whose last round started at startedAt may start another.
+// commandRate counts the node's commands per second that a caller waits for. The times are
+// multiples of a period, so that a node's shards share packets and fsyncs.
+func GetNextRoundTime(startedAt time.Duration, commandRate int, hasRoundInFlight bool) time.Duration {
 	switch {
-	case commandRate < pacedCommandRate/2:
+	case commandRate >= peakCommandRate:
+		return getNextMultiple(startedAt, peakRoundPeriod)
+	case commandRate < pacedCommandRate/2 || !hasRoundInFlight:
 		return startedAt
 	case commandRate < pacedCommandRate:
-		period /= 2
+		return getNextMultiple(startedAt, roundPeriod/2)
+	default:
+		// A round that started just before a multiple would otherwise be followed by a nearly empty one.
+		return getNextMultiple(startedAt+roundPeriod/2, roundPeriod)
 	}
-	return startedAt - startedAt%period + period
 }
+
+func getNextMultiple(after, period time.Duration) time.Duration { return after - after%period + period }
 
 // GetClientGatherTime returns a client's pause after each message while it has
 // requestCount requests outstanding at a gateway.

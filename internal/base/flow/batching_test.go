@@ -23,9 +23,25 @@ func TestRateMeterFollowsASteadyRateABurstAndAPause(t *testing.T) {
 }
 
 func TestBusyNodeAlignsItsRoundsAndAQuietOneDelaysNone(t *testing.T) {
-	const first, second = 30_100 * time.Microsecond, 32_900 * time.Microsecond
-	require.Equal(t, first, flow.GetNextRoundTime(first, 4000))
-	require.Equal(t, 31_500*time.Microsecond, flow.GetNextRoundTime(first, 6000))
-	require.Equal(t, 33*time.Millisecond, flow.GetNextRoundTime(first, 1_000_000))
-	require.Equal(t, 33*time.Millisecond, flow.GetNextRoundTime(second, 1_000_000))
+	const early, middle, late = 30_100 * time.Microsecond, 31_400 * time.Microsecond, 32_900 * time.Microsecond
+	require.Equal(t, early, flow.GetNextRoundTime(early, 4000, true))
+	require.Equal(t, 31_500*time.Microsecond, flow.GetNextRoundTime(early, 6000, true))
+	require.Equal(t, 33*time.Millisecond, flow.GetNextRoundTime(early, 100_000, true))
+	require.Equal(t, 33*time.Millisecond, flow.GetNextRoundTime(middle, 100_000, true))
+	require.Equal(t, 36*time.Millisecond, flow.GetNextRoundTime(late, 100_000, true))
+	require.Equal(t, early, flow.GetNextRoundTime(early, 100_000, false))
+}
+
+func TestNodeAtItsPeakAlignsEveryRound(t *testing.T) {
+	for _, startedAt := range []time.Duration{30 * time.Millisecond, 35_900 * time.Microsecond} {
+		require.Equal(t, 36*time.Millisecond, flow.GetNextRoundTime(startedAt, 1_000_000, false))
+		require.Equal(t, 36*time.Millisecond, flow.GetNextRoundTime(startedAt, 1_000_000, true))
+	}
+}
+
+func TestLoadGatherTimeGrowsWithTheRate(t *testing.T) {
+	require.Less(t, flow.GetLoadGatherTime(1000), flow.MinGatherTime)
+	for rate, expected := range map[int]time.Duration{10_000: 1500, 20_000: 2000, 40_000: 2000, 60_000: 3000, 1_000_000: 4000} {
+		require.Equal(t, expected*time.Microsecond, flow.GetLoadGatherTime(rate), "rate %d", rate)
+	}
 }

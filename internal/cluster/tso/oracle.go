@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/jorvik-market/jorvik/internal/base/flow"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/loop"
 	"github.com/jorvik-market/jorvik/internal/base/metrics"
@@ -26,6 +27,9 @@ const (
 	// minRoundInterval spaces the rounds that overlap. Each costs packets to and from every
 	// follower, and one per request would saturate the leader's node.
 	minRoundInterval = time.Millisecond
+	// From busyRequestRate on, the interval is busyIntervalPerFollower for each follower, if that is longer.
+	busyRequestRate         = 2000
+	busyIntervalPerFollower = 500 * time.Microsecond
 	// maxQueuedCount bounds the requests and their batch queries together.
 	maxQueuedCount = 1 << 17
 )
@@ -78,6 +82,7 @@ type Oracle struct {
 
 	openRoundCount int
 	lastRoundAt    time.Duration
+	requests       flow.RateMeter
 	roundTimer     loop.Timer
 
 	mutex sync.Mutex
@@ -152,17 +157,26 @@ func (o *Oracle) HandleRequest(from keyspace.Address, message []byte) {
 	}
 }
 
-// scheduleRound serves the queue now, or at the end of minRoundInterval if a round is in flight.
+// scheduleRound serves the queue now, or at the end of the round interval if a round is in flight.
 func (o *Oracle) scheduleRound() {
 	if o.roundTimer != nil {
 		o.roundTimer.Stop()
 		o.roundTimer = nil
 	}
-	if delay := o.lastRoundAt + minRoundInterval - o.config.Runtime.Now(); delay > 0 && o.openRoundCount > 0 {
+	now := o.config.Runtime.Now()
+	if delay := o.lastRoundAt + o.getRoundInterval(now) - now; delay > 0 && o.openRoundCount > 0 {
 		o.roundTimer = o.config.Group.Loop().After(delay, o.scheduleRound)
 	} else if !o.isStopped && o.clock.isKnown {
 		o.startRound()
 	}
+}
+
+func (o *Oracle) getRoundInterval(now time.Duration) time.Duration {
+	if o.requests.GetRate(now) < busyRequestRate {
+		return minRoundInterval
+	}
+	followerCount := len(o.config.Group.Descriptor().Replicas) - 1
+	return max(minRoundInterval, time.Duration(followerCount)*busyIntervalPerFollower)
 }
 
 // startRound answers all queued requests with one Raft round.
@@ -188,6 +202,7 @@ func (o *Oracle) startRound() {
 	}
 	newIDs, batchTimestamps := o.assignBatchTimestamps(round)
 	o.openRoundCount, o.lastRoundAt = o.openRoundCount+1, o.config.Runtime.Now()
+	o.requests.Add(o.lastRoundAt, len(round))
 	// Confirm also waits for every earlier proposal, so the bound and the records have committed.
 	o.config.Group.Confirm(func() {
 		o.sendReplies(round, batchTimestamps)

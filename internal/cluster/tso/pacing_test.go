@@ -2,6 +2,7 @@ package tso
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -108,4 +109,21 @@ func TestNewBatchTakesTheWaitingCallsAtOnce(t *testing.T) {
 	require.Equal(t, 1, *requestCount)
 	f.waitForCalls()
 	require.Equal(t, 1, *requestCount)
+}
+
+func TestBusyOracleWithMoreFollowersStartsFewerRounds(t *testing.T) {
+	countEntries := func(learnerCount, callRate int) int {
+		f := newFixture(t, 1, simenv.NetworkConditions{})
+		f.learners = slices.Repeat([]keyspace.Replica{{Address: "learner", IsLearner: true}}, learnerCount)
+		f.roundLatency = 5 * time.Millisecond
+		for id := range keyspace.Timestamp(callRate) {
+			f.startBatchCall(id+1, false, func(keyspace.Timestamp) {})
+			f.RunFor(time.Second / time.Duration(callRate))
+		}
+		f.waitForCalls()
+		return len(f.entries)
+	}
+	require.Greater(t, countEntries(0, 4*busyRequestRate), 600, "two followers keep the short interval")
+	require.Less(t, countEntries(2, 4*busyRequestRate), 510)
+	require.Greater(t, countEntries(2, 800), 600, "a lower rate keeps the short interval")
 }

@@ -41,6 +41,8 @@ type fixture struct {
 	// highestTS is the highest timestamp that a call has returned.
 	highestTS keyspace.Timestamp
 	openCount int
+	// learners are members besides the three voters.
+	learners []keyspace.Replica
 }
 
 func newFixture(t *testing.T, seed uint64, conditions simenv.NetworkConditions) *fixture {
@@ -80,7 +82,8 @@ func (f *fixture) startTerm() {
 func (f *fixture) Loop() loop.Loop { return f.loop }
 
 func (f *fixture) Descriptor() keyspace.Descriptor {
-	return keyspace.Descriptor{Replicas: []keyspace.Replica{{Address: f.host.Address()}, {Address: f.followers[0].Address()}, {Address: f.followers[1].Address()}}}
+	voters := []keyspace.Replica{{Address: f.host.Address()}, {Address: f.followers[0].Address()}, {Address: f.followers[1].Address()}}
+	return keyspace.Descriptor{Replicas: append(voters, f.learners...)}
 }
 
 func (f *fixture) Propose(entry []byte) { f.entries = append(f.entries, entry) }

@@ -86,10 +86,7 @@ func (l *leader) scheduleFlush() {
 }
 
 func (l *leader) scheduleUrgentFlush() {
-	var flushTime time.Duration
-	if l.inFlightCount > 0 {
-		flushTime = flow.GetNextRoundTime(l.flushedAt, l.nodeCommandRate)
-	}
+	flushTime := flow.GetNextRoundTime(l.flushedAt, l.nodeCommandRate, l.inFlightCount > 0)
 	if l.open.loadDeadline = cmp.Or(l.open.loadDeadline, l.now+maxLoadWait); l.isLoading {
 		flushTime = max(flushTime, l.open.loadDeadline)
 	}

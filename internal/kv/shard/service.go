@@ -94,11 +94,11 @@ func (s *Service) removeMachine(m *machine) {
 	}
 }
 
-// countCommands records commands that a caller waits for, and returns their rate on this node.
+// countCommands records the commands of one batch that a caller waits for, and returns their rate on this node.
 func (s *Service) countCommands(now time.Duration, commandCount int) (commandRate int) {
 	s.commandsMutex.Lock()
 	defer s.commandsMutex.Unlock()
-	s.commands.Add(now, commandCount)
+	s.commands.Add(now, min(commandCount, flow.MaxCountedBatchSize))
 	return s.commands.GetRate(now)
 }
 
