@@ -76,6 +76,8 @@ type Client struct {
 	// requestInterval is that of the last reply, and counts from lastRequestAt.
 	requestInterval, lastRequestAt time.Duration
 	isSendScheduled                bool
+	// lastReplyAt is the time of the last reply, and answeredOpenedAt the latest openedAt of an answered request.
+	lastReplyAt, answeredOpenedAt time.Duration
 }
 
 type call struct {
@@ -220,6 +222,7 @@ func (c *Client) handleReply(_ keyspace.Address, message []byte) {
 		return
 	}
 	calls := c.inFlight[index].calls
+	c.lastReplyAt, c.answeredOpenedAt = now, max(c.answeredOpenedAt, c.inFlight[index].openedAt)
 	c.inFlight = slices.Delete(c.inFlight, index, index+1)
 	c.requestInterval = decoded.requestInterval
 	c.scheduleSendLocked(now)
@@ -249,7 +252,7 @@ func (c *Client) checkProgress() {
 		}
 		return isExpired
 	})
-	isStalled := len(c.inFlight) > 0 && now-c.inFlight[0].openedAt >= resendDelay
+	isStalled := c.isStalledLocked(now)
 	c.isTimerRunning = len(c.inFlight)+len(c.waiting) > 0
 	if c.isTimerRunning {
 		c.loop.After(checkInterval, c.checkProgress)
@@ -264,6 +267,15 @@ func (c *Client) checkProgress() {
 	for _, failed := range expired {
 		failed.done(0, fmt.Errorf("%w: no reply within %v", ErrUnavailable, callTimeout))
 	}
+}
+
+// isStalledLocked reports that the oldest request may be lost. An oracle that still answers
+// earlier requests in order is only slow, and resends and searches would add to its load.
+func (c *Client) isStalledLocked(now time.Duration) bool {
+	if len(c.inFlight) == 0 || now-c.inFlight[0].openedAt < resendDelay {
+		return false
+	}
+	return now-c.lastReplyAt >= resendDelay || c.answeredOpenedAt >= c.inFlight[0].openedAt
 }
 
 func (c *Client) resendAll() {

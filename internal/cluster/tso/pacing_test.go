@@ -127,3 +127,33 @@ func TestBusyOracleWithMoreFollowersStartsFewerRounds(t *testing.T) {
 	require.Less(t, countEntries(2, 4*busyRequestRate), 510)
 	require.Greater(t, countEntries(2, 800), 600, "a lower rate keeps the short interval")
 }
+
+func TestSlowOracleThatAnswersInOrderGetsNoResends(t *testing.T) {
+	f := newFixture(t, 1, simenv.NetworkConditions{})
+	f.roundLatency = 2 * resendDelay
+	const callCount, callInterval = 100, 5 * time.Millisecond
+	startCalls := func() {
+		for range callCount {
+			f.startCall(1, func(keyspace.Timestamp) {})
+			f.RunFor(callInterval)
+		}
+	}
+	startCalls()
+	requestCount := f.countRequests()
+	startCalls()
+	f.waitForCalls()
+	require.Equal(t, callCount, *requestCount)
+}
+
+func TestLostRequestIsResentWhileLaterOnesAreAnswered(t *testing.T) {
+	f := newFixture(t, 1, simenv.NetworkConditions{})
+	f.getTimestamp()
+	isAnswered := false
+	f.Intercept(func(simenv.Message) bool { return false })
+	f.startCall(1, func(keyspace.Timestamp) { isAnswered = true })
+	f.Intercept(nil)
+	for end := f.Now() + resendDelay + 2*checkInterval; f.Now() < end; f.RunFor(time.Millisecond) {
+		f.startCall(1, func(keyspace.Timestamp) {})
+	}
+	require.True(t, isAnswered)
+}
