@@ -41,7 +41,7 @@ func TestNodeAtItsPeakAlignsEveryRound(t *testing.T) {
 
 func TestLoadGatherTimeGrowsWithTheRate(t *testing.T) {
 	require.Less(t, flow.GetLoadGatherTime(1000), flow.MinGatherTime)
-	for rate, expected := range map[int]time.Duration{10_000: 1500, 20_000: 2000, 40_000: 2000, 60_000: 3000, 1_000_000: 4000} {
-		require.Equal(t, expected*time.Microsecond, flow.GetLoadGatherTime(rate), "rate %d", rate)
+	for rate, expected := range map[int]int64{10_000: 1500, 20_000: 2000, 40_000: 2000, 60_000: 3000, 1_000_000: 4000} {
+		require.Equal(t, expected, flow.GetLoadGatherTime(rate).Microseconds(), "rate %d", rate)
 	}
 }
