@@ -45,6 +45,8 @@ of its day; [docs/](../docs/) describes today's. [bugs/](bugs/) has one report f
 - [One design for flow control](flow-control.md)
 - [Admission under overload](admission.md)
 - [Degraded servers and links](degraded-servers.md)
+- [Stolen CPU against overload](stolen-cpu.md)
+- [Failover within 500 ms](fast-failover.md)
 - [Staying within `--memory`](memory.md)
 
 ## Replication and the cluster

@@ -15,7 +15,13 @@ const (
 
 var healthRules = []weakenedRule{
 	{"degradations", degradedTrace, []edit{{"network/health/classifier.go", "gatewayMargin > 0 || peerSuspicionCount > max(len(working), 1)", "gatewayMargin > 9 || peerSuspicionCount > 9"}}},
-	{"disk delay", degradedTrace, []edit{{"network/health/path.go", " + reply.DiskDelay", ""}}},
+	{"disk delay", degradedTrace, []edit{{"network/health/path.go", "+reply.DiskDelay", ""}}},
+	{"CPU stalls", "test/sim/TestServerThatLosesHalfItsCPULosesItsLeaderships", []edit{{"network/health/path.go", "stallWeight*p.cpu.Stall", "0*p.cpu.Stall"}}},
+	{"own work is no stall", "internal/network/health/TestCPUMeterCountsOnlyRecurringStallsFromOutside", []edit{{"network/health/cpu_meter.go", "CPUSampleInterval - cpuTimePerCore", "CPUSampleInterval"}}},
+	{"standing delay", "internal/network/health/TestBurstsOfWorkRaiseNoSuspicion", []edit{{"network/health/path.go", "slices.Min(p.replyDelays[:])", "slices.Min(p.replyDelays[:1])"}}},
+	{"no successor in backoff", "internal/replication/replica/TestSlowLeaderIsNotReplacedByAServerInBackoff", []edit{{"replication/replica/successor.go", "!successor.IsInBackoff", "true"}}},
+	{"overdue leader", "internal/replication/replica/TestWritesResumeAfterLeaderFailure", []edit{{"replication/peer/sessions.go", " && !s.IsOverdue", ""}}},
+	{"one pre-candidate", "internal/replication/replica/TestPausedLeaderCausesNoSplitVote", []edit{{"replication/replica/pre_vote.go", "2*r.getElectionStagger()}", "0}"}}},
 	{"baseline", controlTrace, []edit{{"network/health/observer.go", "2*baseline+lateMargin", "0*baseline+lateMargin"}}},
 	{"one gateway is no majority", relayTrace, []edit{{"network/health/classifier.go", "gatewayMargin--", ""}}},
 	{"relay for gateways", relayTrace, []edit{{"network/monitor/relay.go", "relay = suspect.Relay", "_ = suspect"}}},

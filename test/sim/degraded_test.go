@@ -68,8 +68,10 @@ type sale struct {
 	oracle, other *server
 }
 
-func runSale(t *testing.T, trace func(*sale)) {
-	runOverload(t, 6, 2, 0, func(o *overload) {
+func runSale(t *testing.T, trace func(*sale)) { runSaleOnSeeds(t, traceSeedCount, trace) }
+
+func runSaleOnSeeds(t *testing.T, defaultSeedCount uint64, trace func(*sale)) {
+	runOverloadOnSeeds(t, defaultSeedCount, 6, 2, 0, func(o *overload) {
 		o.RunFor(5 * time.Second)
 		s := &sale{overload: o}
 		s.healthyP99 = getPercentile(s.startOrders(time.Second).getLatencies(0, codes.OK), 99)

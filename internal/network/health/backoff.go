@@ -3,12 +3,13 @@ package health
 import "time"
 
 const (
-	minBackoff = 5 * time.Second
+	minBackoff = 20 * time.Second
 	maxBackoff = 10 * time.Minute
 )
 
 // Backoff is the time after a server's degradation in which it gets no leadership back.
 // A server without leaderships may look healthy only for lack of load, so each relapse doubles it.
+// That bounds the moves of a leadership whatever the delays are.
 type Backoff struct {
 	isDegraded bool
 	duration   time.Duration

@@ -102,10 +102,15 @@ func compareLinks(a, b Link) int {
 // classifyServer finds a server degraded if most gateways suspect it, or at least two
 // servers and most of those that watch it. One server's suspicion may be its own fault.
 func (c *Classifier) classifyServer(now time.Duration, address keyspace.Address, view *View) {
-	var gatewayMargin, peerSuspicionCount int
+	var gatewayMargin, peerSuspicionCount, silenceMargin int
 	var broken, working []Link
 	for observer, report := range c.reports {
 		index := slices.IndexFunc(report.Suspicions, func(s Suspicion) bool { return s.Address == address })
+		if index >= 0 && report.Suspicions[index].IsSilent {
+			silenceMargin++
+		} else if index >= 0 {
+			silenceMargin--
+		}
 		switch {
 		case report.IsFromGateway && index >= 0:
 			gatewayMargin++
@@ -130,6 +135,7 @@ func (c *Classifier) classifyServer(now time.Duration, address keyspace.Address,
 		if !isKnown {
 			degradation = Degradation{Address: address, Since: now}
 		}
+		degradation.IsSilent = silenceMargin > 0
 		view.Degraded = append(view.Degraded, degradation)
 	}
 }

@@ -23,11 +23,13 @@ type observation struct {
 	now         time.Duration
 	servers     []keyspace.Address
 	incarnation uint64
-	actions     Actions
+	// cpuStates has what each server replies of its CPU.
+	cpuStates map[keyspace.Address]CPUState
+	actions   Actions
 }
 
 func newObservation(serverCount int) *observation {
-	o := &observation{Observer: NewObserver(true, 0), incarnation: 1}
+	o := &observation{Observer: NewObserver(true, 0), incarnation: 1, cpuStates: map[keyspace.Address]CPUState{}}
 	for i := range serverCount {
 		o.servers = append(o.servers, keyspace.Address(fmt.Sprintf("server-%02d", i)))
 	}
@@ -44,7 +46,7 @@ func (o *observation) run(duration time.Duration, getDelay func(Probe) time.Dura
 		o.actions = Actions{actions.Probes, append(o.actions.Resets, actions.Resets...), append(o.actions.Reroutes, actions.Reroutes...)}
 		for _, probe := range actions.Probes {
 			if delay := getDelay(probe); delay != noReply {
-				o.RecordReply(o.now+delay, probe, Reply{SentAt: o.now, Incarnation: o.incarnation})
+				o.RecordReply(o.now+delay, probe, Reply{SentAt: o.now, Incarnation: o.incarnation, CPU: o.cpuStates[probe.To]})
 			}
 		}
 	}
@@ -69,6 +71,7 @@ func TestSlowServerIsSuspectedAndNotRelayed(t *testing.T) {
 		o.run(time.Second, o.delayFirst(usualDelay, usualDelay))
 		o.run(1300*time.Millisecond, o.delayFirst(lateDelay, lateDelay))
 		require.Equal(t, []Suspect{{Address: o.servers[0]}}, o.ListSuspects(), "%d servers", serverCount)
+		o.run(TickInterval, o.delayFirst(lateDelay, lateDelay)) // A new suspicion goes to all servers at once.
 		require.LessOrEqual(t, len(o.actions.Probes), maxProbesPerTick+2)
 		o.run(4*time.Second, o.delayFirst(usualDelay, usualDelay))
 		require.NotEmpty(t, o.ListSuspects())
@@ -131,6 +134,7 @@ func TestOverloadRaisesSuspicionOnlyOfABrokenLink(t *testing.T) {
 			return getSaturatedDelay(probe)
 		}
 	}
+	o.cpuStates[o.servers[0]] = CPUState{IsBusy: true, Stall: lateDelay}
 	o.run(time.Minute, withFirst(TickInterval-usualDelay))
 	require.Empty(t, o.ListSuspects())
 	o.run(2*brokenTimeout, withFirst(noReply))
@@ -138,8 +142,40 @@ func TestOverloadRaisesSuspicionOnlyOfABrokenLink(t *testing.T) {
 
 	o.run(10*time.Second, withFirst(usualDelay))
 	require.Empty(t, o.ListSuspects())
+	o.run(time.Minute, o.delayFirst(lateDelay, lateDelay))
+	require.Empty(t, o.ListSuspects(), "the only busy server")
+	clear(o.cpuStates)
 	o.run(5*time.Second, o.delayFirst(lateDelay, lateDelay))
 	require.Len(t, o.ListSuspects(), 1, "after the overload")
+}
+
+// A third of the time, bursts of 300 ms delay the server's replies, as its checkpoints and collections may.
+func TestBurstsOfWorkRaiseNoSuspicion(t *testing.T) {
+	o := newObservation(9)
+	for range 100 {
+		o.run(600*time.Millisecond, o.delayFirst(usualDelay, usualDelay))
+		o.run(300*time.Millisecond, o.delayFirst(lateDelay, lateDelay))
+		require.Empty(t, o.ListSuspects())
+	}
+}
+
+// The round trips and stalls are like those of 90 virtual machines on shared hosts.
+func TestOnlyTheLongestStallsOfANoisyClusterAreSuspect(t *testing.T) {
+	random, o := rand.New(rand.NewPCG(1, 1)), newObservation(90)
+	getDelay := func(Probe) time.Duration {
+		return usualDelay + time.Duration(random.ExpFloat64()*float64(3*usualDelay))
+	}
+	var expected []Suspect
+	for index, server := range o.servers {
+		if o.cpuStates[server] = (CPUState{Stall: time.Duration(index%15) * time.Millisecond}); index%10 == 0 {
+			o.cpuStates[server], expected = CPUState{Stall: 50 * time.Millisecond}, append(expected, Suspect{Address: server})
+		}
+	}
+	o.run(2*time.Second, getDelay)
+	for range 120 {
+		require.Equal(t, expected, o.ListSuspects())
+		o.run(time.Second, getDelay)
+	}
 }
 
 func TestSuspicionsNameAtMostAThird(t *testing.T) {

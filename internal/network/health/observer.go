@@ -24,8 +24,10 @@ const (
 	// minBroadcastTicks spaces the rounds that bring a changed report to all servers at once.
 	minBroadcastTicks = 5
 
-	// A delay is late above twice the baseline plus lateMargin.
+	// A standing delay is late above twice the baseline plus lateMargin.
 	lateMargin = 10 * time.Millisecond
+	// One reply is late by itself at outlierFactor times that limit, as after a timeout of TCP.
+	outlierFactor = 8
 	// A late tick adds lateScore to a link and a timely one subtracts 1, so a link that is
 	// late a seventh of the time hardly reaches suspectScore, and one stall of 500 ms does not.
 	lateScore    = 6
@@ -33,9 +35,6 @@ const (
 	// recoveryTicks consecutive timely ticks end a suspicion. A lossy link without load has
 	// about one late tick in ten, which 20 did not tell from a recovery.
 	recoveryTicks = 50
-	// From the third recent tick with a baseline above overloadBaseline, the cluster counts as overloaded.
-	overloadBaseline = 20 * time.Millisecond
-	overloadScore    = 2 * lateScore
 	// brokenTimeout is the silence that is reported. It exceeds two of TCP's retransmissions.
 	brokenTimeout = time.Second
 	// resetTimeout is the silence after which a suspect's connection is replaced.
@@ -49,6 +48,7 @@ type Reply struct {
 	// SentAt is the observer's time of the probe.
 	SentAt    time.Duration
 	DiskDelay time.Duration
+	CPU       CPUState
 	// Incarnation identifies the server's process, and is not zero.
 	Incarnation uint64
 	// These describe each end's first hop. The observer adds its own on arrival.
@@ -78,8 +78,6 @@ type Observer struct {
 	hasNewSuspicions bool
 	// relayCount rotates the choice of relays.
 	relayCount uint64
-	// baselineScore is a link's score for the baseline.
-	baselineScore int
 }
 
 type link struct {
@@ -88,6 +86,8 @@ type link struct {
 	watchedAt, reportedUntil, resetAt time.Duration
 	direct                            path
 	score, timelyTicks                int
+	// isDoubtful reports a late reply, after which a gateway probes in every tick.
+	isDoubtful bool
 	// suspectTick is the tick at which the suspicion began, or zero.
 	suspectTick int
 	relayRoute  relayRoute
@@ -155,7 +155,9 @@ func (o *Observer) Tick(now time.Duration) (actions Actions) {
 	o.links = slices.DeleteFunc(o.links, func(l *link) bool { return now-l.watchedAt > watchDuration })
 	// If no server answers, the fault may as well be this process's.
 	if baseline, hasBaseline := o.computeBaseline(now); hasBaseline {
-		o.updateScores(now, baseline)
+		for _, l := range o.links {
+			l.updateScore(now, o.tickCount, 2*baseline+lateMargin)
+		}
 		for _, l := range o.links {
 			o.updateRelayRoute(now, l, baseline, &actions)
 		}
@@ -168,7 +170,7 @@ func (o *Observer) Tick(now time.Duration) (actions Actions) {
 		o.hasNewSuspicions, o.broadcastTick = false, o.tickCount
 	}
 	for i, l := range o.links {
-		if isBroadcast || (o.tickCount+i)%o.getProbeTicks() == 0 || o.isGateway && l.score > 0 {
+		if isBroadcast || (o.tickCount+i)%o.getProbeTicks() == 0 || o.isGateway && (l.isDoubtful || l.score > 0) {
 			l.direct.recordProbe(now)
 			actions.Probes = append(actions.Probes, Probe{To: l.address})
 		}
@@ -177,23 +179,6 @@ func (o *Observer) Tick(now time.Duration) (actions Actions) {
 		}
 	}
 	return actions
-}
-
-// updateScores counts only a broken link while the cluster is overloaded. Saturated servers are
-// late in turn, and to move their work halves the throughput (journal/flow-control.md).
-func (o *Observer) updateScores(now, baseline time.Duration) {
-	o.baselineScore = addToScore(o.baselineScore, baseline > overloadBaseline)
-	for _, l := range o.links {
-		isLate := l.direct.isSilent(now) || l.direct.getDelay(now) > 2*baseline+lateMargin
-		l.updateScore(o.tickCount, isLate && (o.baselineScore <= overloadScore || l.direct.getWait(now) >= brokenTimeout))
-	}
-}
-
-func addToScore(score int, isLate bool) int {
-	if isLate {
-		return min(score+lateScore, suspectScore)
-	}
-	return max(score-1, 0)
 }
 
 func (o *Observer) getProbeTicks() int {
@@ -206,7 +191,8 @@ func (o *Observer) getProbeTicks() int {
 // getMinority returns how many of count servers may be degraded at once.
 func getMinority(count int) int { return max(count/3, 1) }
 
-// computeBaseline returns the delay that only a minority of the answering servers exceed.
+// computeBaseline returns the delay that only a minority of the answering servers exceed. It takes their last
+// replies and not their standing delays, so that it rises first when the cluster or this process slows down.
 func (o *Observer) computeBaseline(now time.Duration) (baseline time.Duration, hasBaseline bool) {
 	var delays []time.Duration
 	for _, l := range o.links {
@@ -221,11 +207,17 @@ func (o *Observer) computeBaseline(now time.Duration) (baseline time.Duration, h
 	return delays[max(len(delays)-1-getMinority(len(delays)), 0)], true
 }
 
-func (l *link) updateScore(tick int, isLate bool) {
-	if l.score = addToScore(l.score, isLate); isLate {
-		l.timelyTicks = 0
+// updateScore counts only a broken link against a busy server. Its delay is that of its own
+// work, which would follow the leaderships to the next server (journal/flow-control.md).
+func (l *link) updateScore(now time.Duration, tick int, limit time.Duration) {
+	isLate := l.direct.isSilent(now) || l.direct.getStandingDelay() > limit || l.direct.getDelay(now) > outlierFactor*limit
+	if l.direct.cpu.IsBusy {
+		isLate = l.direct.getWait(now) >= brokenTimeout
+	}
+	if l.isDoubtful = l.direct.getDelay(now) > limit && !l.direct.cpu.IsBusy; isLate {
+		l.score, l.timelyTicks = min(l.score+lateScore, suspectScore), 0
 	} else {
-		l.timelyTicks++
+		l.score, l.timelyTicks = max(l.score-1, 0), l.timelyTicks+1
 	}
 	if l.timelyTicks >= recoveryTicks {
 		l.score, l.suspectTick = 0, 0

@@ -1,14 +1,24 @@
 package health
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
-// silenceTimeout is the wait after which a path counts as broken, not as slow.
-const silenceTimeout = 300 * time.Millisecond
+const (
+	// silenceTimeout is the wait after which a path counts as broken, not as slow.
+	silenceTimeout = 300 * time.Millisecond
+	// A burst of work delays some probes, and a slow link or disk all of the last standingReplyCount.
+	standingReplyCount = 5
+	// stallWeight is the number of a server's CPU stalls that an order is taken to meet: its request and its commit each need a CPU.
+	stallWeight = 2
+)
 
 // path times the probes to one server, directly or through one relay.
 type path struct {
-	// delay is the last reply's round trip, plus the server's disk delay and the cost of lost packets.
-	delay time.Duration
+	// replyDelays has the round trip plus the disk delay of the last replies, the newest first.
+	replyDelays [standingReplyCount]time.Duration
+	cpu         CPUState
 	// probedAt is the time of the last probe, and echoedAt that of the last one with a reply.
 	probedAt, echoedAt time.Duration
 	// awaitedSince is the start of the wait for the next reply, if isAwaited.
@@ -30,7 +40,8 @@ func (p *path) recordReply(now time.Duration, reply Reply) bool {
 	}
 	p.requestLoss.update(reply.ObserverSegments)
 	p.replyLoss.update(reply.ServerSegments)
-	p.delay = now - reply.SentAt + reply.DiskDelay + p.requestLoss.getDelay() + p.replyLoss.getDelay()
+	copy(p.replyDelays[1:], p.replyDelays[:])
+	p.replyDelays[0], p.cpu = now-reply.SentAt+reply.DiskDelay, reply.CPU
 	p.echoedAt, p.hasReply = reply.SentAt, true
 	p.isAwaited, p.awaitedSince = reply.SentAt < p.probedAt, now
 	return true
@@ -43,7 +54,20 @@ func (p *path) getWait(now time.Duration) time.Duration {
 	return now - p.awaitedSince
 }
 
-func (p *path) getDelay(now time.Duration) time.Duration { return max(p.delay, p.getWait(now)) }
+// getDelay returns the delay of the last reply, or the wait for the next one if that is longer.
+func (p *path) getDelay(now time.Duration) time.Duration {
+	return max(p.replyDelays[0]+p.getTailDelay(), p.getWait(now))
+}
+
+// getStandingDelay returns the delay that does not come and go with bursts of work.
+func (p *path) getStandingDelay() time.Duration {
+	return slices.Min(p.replyDelays[:]) + p.getTailDelay()
+}
+
+// getTailDelay returns the cost of lost packets and CPU stalls, which set p99 although most probes miss them.
+func (p *path) getTailDelay() time.Duration {
+	return p.requestLoss.getDelay() + p.replyLoss.getDelay() + stallWeight*p.cpu.Stall
+}
 
 func (p *path) isSilent(now time.Duration) bool { return p.getWait(now) >= silenceTimeout }
 

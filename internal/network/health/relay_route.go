@@ -46,7 +46,7 @@ func (o *Observer) updateRelayRoute(now time.Duration, l *link, baseline time.Du
 	case d.isInUse:
 	case l.direct.isSilent(now) && d.timelyTicks >= relayRouteTicks:
 		d.isInUse, actions.Reroutes = true, append(actions.Reroutes, l.address)
-	case l.timelyTicks == 0 && d.timelyTicks >= slowRelayRouteTicks:
+	case l.timelyTicks == 0 && d.timelyTicks >= slowRelayRouteTicks && d.getDelay(now) < l.direct.getStandingDelay():
 		d.isInUse = true
 	}
 	if d.relay == "" || d.lateTicks >= relayRouteTicks {

@@ -20,6 +20,8 @@ type View struct {
 type Degradation struct {
 	Address keyspace.Address
 	Since   time.Duration
+	// IsSilent reports that most of the observers that suspect the server get no reply at all.
+	IsSilent bool
 }
 
 // Link is the path of one server's requests to another, and of the replies.

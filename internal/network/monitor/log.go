@@ -21,6 +21,9 @@ var (
 	isDegradedGauge = metrics.Server.NewGauge(prometheus.GaugeOpts{
 		Name: "jorvik_degraded", Help: "One while gateways or peers find this server much slower than the others.",
 	})
+	cpuStallSeconds = metrics.Server.NewGauge(prometheus.GaugeOpts{
+		Name: "jorvik_cpu_stall_seconds", Help: "Recurring longest wait for a CPU that this server's own work does not explain.",
+	})
 	forwardedMessages = metrics.Server.NewCounter(prometheus.CounterOpts{
 		Name: "jorvik_relayed_messages_total", Help: "Messages passed on between two processes whose own link is slow or broken.",
 	})
@@ -63,7 +66,8 @@ func (m *Monitor) logDegradations(former, current health.View) {
 		pathDegraded.Record()
 		degradations.Inc()
 		isDegradedGauge.Set(1)
-		m.config.Logger.Warn("this server answers later than the others; handing over leadership", "disk_delay", m.server.GetDiskDelay())
+		m.config.Logger.Warn("this server answers later than the others; handing over leadership",
+			"disk_delay", m.server.GetDiskDelay(), "cpu_stall", m.GetCPUState().Stall)
 	case wasDegraded && !isDegraded:
 		isDegradedGauge.Set(0)
 		m.config.Logger.Info("this server is no longer degraded")

@@ -76,14 +76,16 @@ func readProbe(reader *wire.Reader) (sentAt time.Duration, report *health.Report
 }
 
 func encodeReply(clusterID uint64, reply health.Reply) []byte {
-	message := wire.AppendVarint(newMessage(kindReply, clusterID, 40), int64(reply.SentAt))
+	message := wire.AppendVarint(newMessage(kindReply, clusterID, 48), int64(reply.SentAt))
 	message = wire.AppendUint64(wire.AppendVarint(message, int64(reply.DiskDelay)), reply.Incarnation)
+	message = appendBool(wire.AppendVarint(message, int64(reply.CPU.Stall)), reply.CPU.IsBusy)
 	return wire.AppendUvarint(wire.AppendUvarint(message, reply.ServerSegments.Sent), reply.ServerSegments.Retransmitted)
 }
 
 func readReply(reader *wire.Reader) health.Reply {
 	return health.Reply{
 		SentAt: time.Duration(reader.Varint()), DiskDelay: time.Duration(reader.Varint()), Incarnation: reader.Uint64(),
+		CPU:            health.CPUState{Stall: time.Duration(reader.Varint()), IsBusy: reader.Byte() != 0},
 		ServerSegments: health.Segments{Sent: uint32(reader.Uvarint()), Retransmitted: uint32(reader.Uvarint())},
 	}
 }

@@ -3,7 +3,7 @@
 // sends the requests to shards, the oracle and the metadata group through a relay while
 // their direct path is bad. Raft's messages are never relayed.
 //
-// An idle process sends no probe and has no timer. Nothing is sent below cluster version 2.
+// An idle process sends no probe and has no timer.
 package monitor
 
 import (
@@ -47,6 +47,7 @@ type Cluster interface {
 type Server struct {
 	// GetDiskDelay returns the delay of the slowest recent disk operation.
 	GetDiskDelay func() time.Duration
+	CPUClock     CPUClock
 	// OnViewChange is called on the monitor's loop.
 	OnViewChange func(health.View)
 }
@@ -79,6 +80,9 @@ type Monitor struct {
 	unanswered          map[keyspace.Address]requestCount
 	returnPaths         map[keyspace.Address]returnPath
 	disconnectCallbacks []func(keyspace.Address)
+	// cpuMeter is nil unless the server samples its CPU, which it does until cpuSamplingUntil.
+	cpuMeter         *health.CPUMeter
+	cpuSamplingUntil time.Duration
 
 	// servers lists those of the routes at routeVersion. The loop owns both.
 	servers      []keyspace.Address
@@ -244,7 +248,11 @@ func (m *Monitor) handleMessage(from, relay keyspace.Address, message []byte) {
 	switch kind {
 	case kindProbe:
 		if sentAt, report := readProbe(&reader); reader.Err() == nil && !m.config.IsGateway {
-			reply := health.Reply{SentAt: sentAt, DiskDelay: m.server.GetDiskDelay(), Incarnation: m.incarnation, ServerSegments: m.countSegments(cmp.Or(relay, from))}
+			m.extendCPUSampling()
+			reply := health.Reply{
+				SentAt: sentAt, DiskDelay: m.server.GetDiskDelay(), CPU: m.GetCPUState(),
+				Incarnation: m.incarnation, ServerSegments: m.countSegments(cmp.Or(relay, from)),
+			}
 			m.sendThrough(relay, from, transport.ChannelMonitor, encodeReply(clusterID, reply))
 			m.recordReport(from, report)
 		}

@@ -11,7 +11,7 @@ import (
 
 const (
 	// maxHeartbeatSize is the size of a heartbeat message without its payload.
-	maxHeartbeatSize = HeaderSize + 64
+	maxHeartbeatSize = HeaderSize + 72
 	// overdueTicks is the silence after which a heartbeat requests a reply. A node that shares
 	// no group with this one sends heartbeats only on request.
 	overdueTicks = 2
@@ -80,7 +80,8 @@ func (s *Sessions) acceptHeartbeat(address keyspace.Address, header Header, beat
 	}
 	if header.FromProcess == p.process {
 		hasChanged := p.wasSilent || p.condition != beat.condition || isProof && p.isSuspected
-		p.lastHeardTick.Store(s.config.Clock.GetTick())
+		p.recordMessage(s.config.Clock.GetTick())
+		p.fitness = beat.fitness
 		p.wasSilent, p.condition, p.isSuspected = false, beat.condition, p.isSuspected && !isProof
 		if hasChanged {
 			s.config.OnStatusChange()
@@ -99,7 +100,7 @@ func (s *Sessions) encodeHeartbeatLocked(p *session, beat heartbeat) []byte {
 }
 
 func (s *Sessions) addressHeartbeatLocked(p *session, recipient heardProcess, beat heartbeat) []byte {
-	beat.condition = s.config.GetCondition()
+	beat.condition, beat.fitness = s.config.GetCondition(), s.config.GetFitness()
 	beat.continuity = continuity{p.record.round, recipient.round, p.record.firstProcess, s.config.Runtime.Now()}
 	message := make([]byte, 0, maxHeartbeatSize+len(beat.payload))
 	message = appendHeader(message, Header{s.config.NodeID, s.config.Process, recipient.process})

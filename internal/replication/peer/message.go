@@ -1,6 +1,8 @@
 package peer
 
 import (
+	"time"
+
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/wire"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
@@ -40,19 +42,30 @@ type Condition struct {
 // CanLead is false if the node should also give up the leaderships that it has.
 func (c Condition) CanLead() bool { return !c.HasDiskFault && !c.IsDraining }
 
+// Fitness ranks the nodes that can lead. Unlike a Condition, its changes are not reported.
+type Fitness struct {
+	// CPUStall is health.CPUState.Stall.
+	CPUStall time.Duration
+	// IsInBackoff reports that the node is degraded, or recently was.
+	IsInBackoff bool
+}
+
 // heartbeat is the periodic message between two nodes that share a group.
 type heartbeat struct {
 	// token is the sender's current challenge, and echo the recipient's.
 	token, echo   uint64
 	requestsReply bool
 	condition     Condition
+	fitness       Fitness
 	continuity    continuity
 	payload       []byte
 }
 
 // listFlags returns the fields that share one byte, from its lowest bit on.
-func (h *heartbeat) listFlags() [4]*bool {
-	return [...]*bool{&h.requestsReply, &h.condition.HasDiskFault, &h.condition.IsDraining, &h.condition.HasApplyBacklog}
+func (h *heartbeat) listFlags() [5]*bool {
+	return [...]*bool{
+		&h.requestsReply, &h.condition.HasDiskFault, &h.condition.IsDraining, &h.condition.HasApplyBacklog, &h.fitness.IsInBackoff,
+	}
 }
 
 func appendHeartbeat(buffer []byte, h heartbeat) []byte {
@@ -63,6 +76,7 @@ func appendHeartbeat(buffer []byte, h heartbeat) []byte {
 		}
 	}
 	buffer = append(wire.AppendUint64(wire.AppendUint64(buffer, h.token), h.echo), flags)
+	buffer = wire.AppendVarint(buffer, int64(h.fitness.CPUStall))
 	return append(appendContinuity(buffer, h.continuity), h.payload...)
 }
 
@@ -73,6 +87,7 @@ func readHeartbeat(reader *wire.Reader) heartbeat {
 	for bit, isSet := range h.listFlags() {
 		*isSet = flags&(1<<bit) != 0
 	}
+	h.fitness.CPUStall = time.Duration(reader.Varint())
 	h.continuity = readContinuity(reader)
 	h.payload = reader.Rest()
 	return h

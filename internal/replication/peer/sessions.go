@@ -32,6 +32,8 @@ type Config struct {
 
 	// GetCondition returns this node's condition, for a heartbeat.
 	GetCondition func() Condition
+	// GetFitness returns this node's fitness, for a heartbeat.
+	GetFitness func() Fitness
 	// OnNewProcess reports that the process at an address has been replaced, or heard for the first time.
 	OnNewProcess func(keyspace.Address)
 	// OnStatusChange reports that a heartbeat or a broken connection has changed a peer's Status.
@@ -66,6 +68,7 @@ type session struct {
 	// peerToken is the peer's own challenge, to be echoed.
 	peerToken uint64
 	condition Condition
+	fitness   Fitness
 	// isSuspected holds from a broken connection until the next proof, so that
 	// messages still in flight from a dead process do not revive it.
 	isSuspected bool
@@ -76,14 +79,19 @@ type session struct {
 	creationTick    int64
 	nextContactTime time.Duration
 	lastHeardTick   atomic.Int64
+	// silentCheckCount counts the calls of CheckSilence since the last message.
+	silentCheckCount atomic.Int64
 }
 
 // Status is what this node knows of the node of one member.
 type Status struct {
 	Process   recovery.ProcessID
 	Condition Condition
+	Fitness   Fitness
 	// IsSilent reports a heartbeat timeout. IsLive also excludes a broken connection.
 	IsSilent, IsLive bool
+	// IsOverdue reports the shorter silence that CheckSilence finds.
+	IsOverdue bool
 	// SilentTicks counts the ticks in which this process has expected a heartbeat and had none.
 	SilentTicks int64
 	// IsReplaced reports a new identity at the member's address (S14).
@@ -92,6 +100,9 @@ type Status struct {
 
 // CanLead reports whether the node is live and fit to lead.
 func (s Status) CanLead() bool { return s.IsLive && s.Condition.CanLead() }
+
+// IsResponsive reports whether a follower should keep its leader on the node.
+func (s Status) IsResponsive() bool { return s.IsLive && !s.IsOverdue }
 
 // NewSessions returns Sessions without any session.
 func NewSessions(config Config) *Sessions {
@@ -113,8 +124,9 @@ func (s *Sessions) GetStatus(member keyspace.Replica) Status {
 	case p.node != member.NodeID:
 		status.IsReplaced = true
 	default:
-		status.Process, status.Condition = p.process, p.condition
+		status.Process, status.Condition, status.Fitness = p.process, p.condition, p.fitness
 		status.IsSilent = s.config.Clock.HasTimedOut(p.lastHeardTick.Load())
+		status.IsOverdue = p.silentCheckCount.Load() >= overdueCheckCount
 		status.IsLive = !status.IsSilent && !p.isSuspected
 	}
 	return status
@@ -168,7 +180,7 @@ func (s *Sessions) DeliverIfCurrent(address keyspace.Address, header Header, del
 	if p == nil || p.process != header.FromProcess || header.ToProcess != s.config.Process {
 		return false
 	}
-	p.lastHeardTick.Store(s.config.Clock.GetTick())
+	p.recordMessage(s.config.Clock.GetTick())
 	deliver()
 	return true
 }

@@ -29,7 +29,8 @@ func startNode(t *testing.T, host *simenv.Host, peerAddress keyspace.Address) *t
 	n.Sessions = NewSessions(Config{
 		Runtime: process, Network: process, Logger: process.Logger(), Clock: clock,
 		NodeID: n.member.NodeID, Process: recovery.ProcessID(process.Uint64() | 1), ContactInterval: testInterval / 4,
-		GetCondition: func() Condition { return Condition{} }, OnNewProcess: func(keyspace.Address) {},
+		GetCondition: func() Condition { return Condition{} }, GetFitness: func() Fitness { return Fitness{} },
+		OnNewProcess:   func(keyspace.Address) {},
 		OnStatusChange: func() {}, OnResume: func() { n.resumeCount++ },
 	})
 	process.Handle(transport.ChannelReplicaControl, func(from keyspace.Address, message []byte) {
@@ -81,7 +82,7 @@ func TestEchoOfALaterRoundShowsAResumedImage(t *testing.T) {
 }
 
 func FuzzHeartbeat(f *testing.F) {
-	f.Add(appendHeartbeat(nil, heartbeat{1, 2, true, Condition{IsDraining: true}, continuity{7, 8, 9, 10}, []byte("claims")}))
+	f.Add(appendHeartbeat(nil, heartbeat{1, 2, true, Condition{IsDraining: true}, Fitness{time.Millisecond, true}, continuity{7, 8, 9, 10}, []byte("claims")}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		reader := wire.NewReader(data)
 		if expected := readHeartbeat(&reader); reader.Err() == nil {

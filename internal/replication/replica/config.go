@@ -12,6 +12,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
+	"github.com/jorvik-market/jorvik/internal/replication/peer"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
@@ -34,6 +35,8 @@ type Config struct {
 	OpenMachine MachineFactory
 	// WatchPeers, if not nil, is told the servers whose health matters now; see Host.SetHealthView.
 	WatchPeers func([]keyspace.Address)
+	// GetFitness, if not nil, returns this node's rank among the possible leaders. It must not call the Host.
+	GetFitness func() peer.Fitness
 	// FetchCommitRecords asks the metadata group for the records of the shards that overlap ranges. It calls done once,
 	// on any goroutine. If it is nil, a data shard's replica rejoins without a record.
 	FetchCommitRecords func(ranges []keyspace.Range, done func(recovery.CommitRecords, error))
@@ -77,6 +80,9 @@ type Config struct {
 
 func (c *Config) setDefaults() {
 	c.Logger = cmp.Or(c.Logger, slog.Default())
+	if c.GetFitness == nil {
+		c.GetFitness = func() peer.Fitness { return peer.Fitness{} }
+	}
 	c.WriteBufferBytes = cmp.Or(c.WriteBufferBytes, 1<<30)
 	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, 48<<20)
 	c.CheckpointConcurrency = cmp.Or(c.CheckpointConcurrency, 2)

@@ -241,6 +241,9 @@ func TestStoreWithoutARegistrationReplacesItsPredecessor(t *testing.T) {
 		n.LosePower()
 	}
 	n.start()
+	c.waitUntil("the leader to hear the new process, which a learner must name", func() bool {
+		return c.waitForLeader(0).node.host.peers.GetStatus(keyspace.Replica{NodeID: n.id, Address: n.Address()}).Process == n.host.process
+	})
 	c.changeMember(Remove, n)
 	c.addVoter(n)
 	c.waitForConvergence()

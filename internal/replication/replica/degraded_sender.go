@@ -47,7 +47,7 @@ func (r *replica) mustFinishSnapshot() bool {
 // only in that the leader's retainedIndex stands still. It also does in an idle group, where an eviction gains nothing.
 func (r *replica) mayLeaderFinishSnapshot(degradation health.Degradation) bool {
 	record, retainedIndex := &r.election.degradation, r.retainedIndex.Load()
-	if record.leaderDegradation != degradation {
+	if record.leaderDegradation.Address != degradation.Address || record.leaderDegradation.Since != degradation.Since {
 		record.leaderDegradation, record.retainedIndex = degradation, retainedIndex
 	}
 	return record.retainedIndex == retainedIndex && record.wasPredecessorDegraded

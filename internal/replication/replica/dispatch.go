@@ -16,6 +16,9 @@ func (h *Host) receiveMessage(from keyspace.Address, message []byte) {
 	case e.kind == kindHeartbeat:
 		h.receiveHeartbeat(e)
 	default:
+		if e.kind == kindRaft {
+			h.leaderWatch.messageCount.Add(1)
+		}
 		h.dispatchMessage(e, func(r *replica) { r.loop.Post(func() { r.receiveMessage(e) }) })
 	}
 }

@@ -28,6 +28,7 @@ type election struct {
 	// preferredLeader campaigns first in a new group.
 	preferredLeader keyspace.ReplicaID
 	degradation     degradationRecord
+	support         preVoteSupport
 }
 
 // getElectionStagger returns the delay between the first campaigns of two voters.
@@ -88,10 +89,16 @@ func (r *replica) handleElectionTimeout() {
 		return
 	}
 	isWarm := !r.isWarming() || r.election.preferredLeader == r.id
+	if delay := r.election.support.expiresAt - r.config.Runtime.Now(); delay > 0 && r.hasYielded() {
+		r.setElectionTimer(delay)
+		r.scheduleFlush()
+		return
+	}
 	isEligible := r.host.getCondition().CanLead() && !r.host.isDegraded() && isWarm || r.election.attemptCount >= lastResortAttempt
 	r.setElectionTimer(r.getElectionBackoff())
 	r.election.attemptCount++
 	if r.canCampaign() && isEligible {
+		r.supportPreCandidate(r.id)
 		r.campaign(r.node.campaign)
 	} else {
 		// The responses tell a replica that was removed in its absence.
@@ -118,6 +125,9 @@ func (r *replica) mayLead() bool {
 
 // receivePreVoteResponse skips a random number of terms if message starts the first election after S15 (S28).
 func (r *replica) receivePreVoteResponse(message *raftpb.Message) {
+	if r.hasYielded() && !message.GetReject() {
+		return
+	}
 	wasPreCandidate := r.node.BasicStatus().RaftState == raft.StatePreCandidate
 	r.node.step(message)
 	if status := r.node.BasicStatus(); r.needsUniqueTerm && wasPreCandidate && status.RaftState == raft.StateCandidate {
@@ -146,26 +156,6 @@ func (r *replica) receiveVoteRequest(message *raftpb.Message) {
 		return
 	}
 	r.node.step(message)
-}
-
-// admitPreVote protects a working leader from a member that merely cannot reach it.
-func (r *replica) admitPreVote(message *raftpb.Message) bool {
-	if r.processReady(); r.node == nil {
-		return false
-	}
-	r.scheduleFlush()
-	switch {
-	case r.leaderID == 0:
-		return !r.defersCandidate(keyspace.ReplicaID(message.GetFrom()))
-	case r.leaderID == r.id:
-		r.node.sendHeartbeats()
-		return false
-	case r.leaderID == keyspace.ReplicaID(message.GetFrom()) && message.GetTerm() > r.term:
-		r.forgetLeader()
-		return r.node != nil
-	default:
-		return false
-	}
 }
 
 // forgetLeader takes effect at once, so that a message still in flight from
@@ -209,7 +199,7 @@ func (r *replica) checkLiveness() {
 			r.stepDown("a quorum of nodes is silent")
 		}
 	case r.leaderID == 0:
-	case !isKnown || !r.host.peers.GetStatus(leader).IsLive || r.host.clock.HasTimedOut(r.leaderContactTick.Load()):
+	case !isKnown || !r.host.peers.GetStatus(leader).IsResponsive() || r.host.clock.HasTimedOut(r.leaderContactTick.Load()):
 		r.forgetLeader()
 	}
 	r.scheduleFlush()

@@ -21,12 +21,12 @@ func TestWritesResumeAfterLeaderFailure(t *testing.T) {
 	}{
 		{"kill", func(_ *cluster, n *testNode) { n.Kill() }, 100 * time.Millisecond},
 		{"kill and restart", func(_ *cluster, n *testNode) { n.Kill(); n.start() }, 100 * time.Millisecond},
-		{"pause", func(_ *cluster, n *testNode) { n.Pause() }, 1200 * time.Millisecond},
-		{"power loss", func(_ *cluster, n *testNode) { n.LosePower() }, 1200 * time.Millisecond},
-		{"partition", func(c *cluster, n *testNode) { c.partition(n) }, 1200 * time.Millisecond},
+		{"pause", func(_ *cluster, n *testNode) { n.Pause() }, 400 * time.Millisecond},
+		{"power loss", func(_ *cluster, n *testNode) { n.LosePower() }, 400 * time.Millisecond},
+		{"partition", func(c *cluster, n *testNode) { c.partition(n) }, 400 * time.Millisecond},
 		{"cannot send", func(c *cluster, n *testNode) {
 			c.PartitionOneWay([]*simenv.Host{n.Host}, []*simenv.Host{c.nodes[1].Host, c.nodes[2].Host})
-		}, 1200 * time.Millisecond},
+		}, 400 * time.Millisecond},
 		{"cannot receive", func(c *cluster, n *testNode) {
 			c.PartitionOneWay([]*simenv.Host{c.nodes[1].Host, c.nodes[2].Host}, []*simenv.Host{n.Host})
 		}, 1200 * time.Millisecond},
@@ -36,12 +36,28 @@ func TestWritesResumeAfterLeaderFailure(t *testing.T) {
 			for seed := range uint64(10) {
 				c := newCluster(t, clusterOptions{seed: seed})
 				c.startLoad(2*time.Millisecond, 0)
-				c.RunFor(c.DrawDuration(0, 300*time.Millisecond))
+				c.RunFor(c.DrawDuration(300*time.Millisecond, 600*time.Millisecond))
 				require.Same(t, c.nodes[0], c.waitForLeader(0).node)
 				test.fail(c, c.nodes[0])
 				require.True(t, c.tryWrite(0, test.timeout), "seed %d", seed)
 			}
 		})
+	}
+}
+
+// The followers time out at different moments, so their turns do not keep their pre-votes apart.
+func TestPausedLeaderCausesNoSplitVote(t *testing.T) {
+	for seed := range uint64(40) {
+		c := newCluster(t, clusterOptions{seed: seed})
+		c.SetNetworkConditions(simenv.NetworkConditions{MaxDelay: 8 * time.Millisecond})
+		stopLoad := c.startLoad(10*time.Millisecond, 0)
+		c.RunFor(c.DrawDuration(300*time.Millisecond, 600*time.Millisecond))
+		stopLoad()
+		c.RunFor(50 * time.Millisecond)
+		expectedTerm := c.nodes[0].getStatus(firstShard).Term + 1
+		c.nodes[0].Pause()
+		c.RunFor(time.Second)
+		require.Equal(t, expectedTerm, c.nodes[1].getStatus(firstShard).Term, "seed %d", seed)
 	}
 }
 
@@ -52,6 +68,11 @@ func TestWorkingLeaderIsNotDeposed(t *testing.T) {
 		"follower restart":  func(c *cluster) { c.nodes[1].Kill(); c.RunFor(time.Second); c.nodes[1].start() },
 		"one follower cannot hear the leader": func(c *cluster) {
 			c.PartitionOneWay([]*simenv.Host{c.nodes[0].Host}, []*simenv.Host{c.nodes[1].Host})
+		},
+		"stolen CPU": func(c *cluster) {
+			for _, n := range c.nodes {
+				n.StealCPU(0.5, 50*time.Millisecond, 5*time.Second)
+			}
 		},
 		"all nodes pause": func(c *cluster) {
 			for _, n := range c.nodes {

@@ -10,7 +10,7 @@ func (h *Host) newSessions() *peer.Sessions {
 	return peer.NewSessions(peer.Config{
 		Runtime: h.config.Runtime, Network: h.config.Network, Logger: h.config.Logger, Clock: h.clock,
 		NodeID: h.config.NodeID, Process: h.process, ContactInterval: h.config.getRetryInterval(),
-		GetCondition: h.getCondition,
+		GetCondition: h.getCondition, GetFitness: h.config.GetFitness,
 		OnNewProcess: func(address keyspace.Address) {
 			h.notifyReplicas(func(r *replica) { r.handleNewProcess(address) })
 		},

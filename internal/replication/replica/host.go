@@ -45,6 +45,7 @@ type Host struct {
 	isDraining      atomic.Bool
 	snapshotLimiter snapshotLimiter
 	supervisor      supervisor
+	leaderWatch     leaderWatch
 	scrubber        scrubber
 	unsplit         unsplitRanges
 	commitRecords   commitRecordCache
@@ -220,6 +221,7 @@ func (h *Host) tick() {
 	h.checkApplyBacklog()
 	h.sendHeartbeats()
 	h.detectFailures()
+	h.superviseLeaderWatch()
 	h.fetchCommitRecords()
 	h.superviseGroups()
 	h.superviseRetainedLogs()

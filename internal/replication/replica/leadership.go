@@ -206,27 +206,8 @@ func (r *replica) advanceTransfer() {
 		l.transferTarget, l.nextTransferTime = 0, now+r.config.FailureTimeout
 		r.sendTransferRequest()
 	case l.transferTarget == 0 && now >= l.nextTransferTime:
-		if successor := r.chooseSuccessor(); successor != nil && (!canLead || !r.isDegradedLeader(successor.Address)) {
+		if successor := r.chooseSuccessor(); successor != nil && (!canLead || r.mayHandOverTo(successor)) {
 			r.beginTransfer(successor.ID)
 		}
 	}
-}
-
-// chooseSuccessor returns a caught-up voter that can lead, a poor leader last, or nil.
-// The choice rotates with the shard, which spreads one node's leaderships.
-func (r *replica) chooseSuccessor() (successor *follower) {
-	followers := r.leadership.followers
-	for i := range followers {
-		if f := followers[(uint64(i)+uint64(r.shard))%uint64(len(followers))]; r.canSucceed(f) {
-			if successor = f; !r.isDegradedLeader(f.Address) && !r.isDamaged(f) {
-				break
-			}
-		}
-	}
-	return successor
-}
-
-func (r *replica) canSucceed(f *follower) bool {
-	status := r.host.peers.GetStatus(f.Replica)
-	return !f.IsLearner && !r.isSendSuppressed(f.ID) && r.isCaughtUp(f) && status.CanLead() && !status.Condition.HasApplyBacklog
 }

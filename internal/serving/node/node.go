@@ -23,6 +23,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/network/health"
 	"github.com/jorvik-market/jorvik/internal/network/monitor"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
+	"github.com/jorvik-market/jorvik/internal/replication/peer"
 	"github.com/jorvik-market/jorvik/internal/replication/replica"
 )
 
@@ -38,6 +39,7 @@ type Config struct {
 	Engine storage.Engine
 	// GetStoreDelay, if not nil, is monitor.TimedFS.GetDelay of Engine's file system.
 	GetStoreDelay func() time.Duration
+	CPUClock      monitor.CPUClock
 	Directory     string
 	// ClusterID, unless zero, is the only cluster that an empty directory joins. Another directory must have had it.
 	ClusterID meta.ClusterID
@@ -162,6 +164,7 @@ func (n *Node) start(config *Config) error {
 	}
 	n.monitor.Start(n.metaClient, monitor.Server{
 		GetDiskDelay: func() time.Duration { return max(n.host.GetLogDelay(), config.GetStoreDelay()) },
+		CPUClock:     config.CPUClock,
 		OnViewChange: func(view health.View) {
 			n.host.SetHealthView(view)
 			n.metaServer.NotifyChange()
@@ -199,6 +202,10 @@ func (n *Node) newHostConfig(config *Config) replica.Config {
 		WriteBufferBytes: memory.WriteBufferBytes, CheckpointBytes: memory.CheckpointBytes, MaxUncommittedBytes: memory.MaxUncommittedBytes,
 		Log: limitLogSize(memory.Log, config.FS, config.Directory), WatchPeers: n.monitor.Watch, HasJoined: n.metaServer.HasJoined,
 		FetchCommitRecords: n.metaClient.FetchCommitRecords,
+		GetFitness: func() peer.Fitness {
+			_, isInBackoff := n.monitor.GetView()
+			return peer.Fitness{CPUStall: n.monitor.GetCPUState().Stall, IsInBackoff: isInBackoff}
+		},
 		OpenMachine: func(group replica.Group, state []byte, view storage.View) (replica.StateMachine, error) {
 			openMachine := n.shards.OpenMachine
 			if group.Descriptor().ID == keyspace.MetaShardID {

@@ -130,7 +130,8 @@ func Run(ctx context.Context, config Config) error {
 		NewExpirer: func(coordinator *txn.Coordinator, metadata *meta.Client) node.Expirer {
 			return expiry.NewExpirer(runtime, config.Logger, coordinator, metadata, 0)
 		},
-		Runtime: runtime, Network: network, FS: directory.FS, Engine: engine, GetStoreDelay: storeFS.GetDelay, Directory: config.DataDirectory,
+		Runtime: runtime, Network: network, FS: directory.FS, Engine: engine, Directory: config.DataDirectory,
+		GetStoreDelay: storeFS.GetDelay, CPUClock: monitor.NewProcessCPUClock(),
 		ClusterID: config.ClusterID, Seeds: config.Seeds, Zone: config.Zone, Logger: config.Logger,
 		MemoryBudget: int64(config.MemoryBudget), Meta: config.Meta,
 		// The log's loop blocks in fsync, so it stays outside the group.

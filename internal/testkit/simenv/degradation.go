@@ -42,3 +42,15 @@ func (s *Simulator) drawTransferDelay(d Degradation, endTime *time.Duration, siz
 	}
 	return delay
 }
+
+// StealCPU stops the host's process for share of the time, in bursts of up to twice meanBurst, for duration from now.
+func (h *Host) StealCPU(share float64, meanBurst, duration time.Duration) {
+	if duration <= 0 {
+		return
+	}
+	s := h.simulator
+	burst, gap := s.DrawDuration(0, 2*meanBurst), s.DrawDuration(0, time.Duration(float64(2*meanBurst)*(1-share)/share))
+	h.Pause()
+	s.After(burst, h.Resume)
+	s.After(burst+gap, func() { h.StealCPU(share, meanBurst, duration-burst-gap) })
+}

@@ -1,0 +1,71 @@
+package monitor
+
+import (
+	"runtime"
+	"syscall"
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/network/health"
+)
+
+// cpuSamplingDuration is how long a server samples its CPU after a probe.
+const cpuSamplingDuration = 3 * time.Second
+
+// CPUClock tells how much of its cores a process uses. The zero value is a process that uses none.
+type CPUClock struct {
+	CoreCount int
+	// GetCPUTime returns the user and kernel time of all threads.
+	GetCPUTime func() time.Duration
+}
+
+// NewProcessCPUClock returns the clock of this process. It keeps the present number of cores,
+// so that a later, lower limit counts as a loss of CPU.
+func NewProcessCPUClock() CPUClock {
+	return CPUClock{CoreCount: runtime.GOMAXPROCS(0), GetCPUTime: func() time.Duration {
+		var usage syscall.Rusage
+		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for an invalid argument.
+		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	}}
+}
+
+func (c CPUClock) read() time.Duration {
+	if c.GetCPUTime == nil {
+		return 0
+	}
+	return c.GetCPUTime()
+}
+
+// GetCPUState returns the server's state, which is zero while nothing probes it.
+func (m *Monitor) GetCPUState() health.CPUState {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.cpuMeter == nil {
+		return health.CPUState{}
+	}
+	return m.cpuMeter.GetState()
+}
+
+// extendCPUSampling starts the timer of the CPU meter, or keeps it running.
+func (m *Monitor) extendCPUSampling() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	now := m.config.Runtime.Now()
+	if m.cpuSamplingUntil = now + cpuSamplingDuration; m.cpuMeter == nil {
+		m.cpuMeter = health.NewCPUMeter(max(m.server.CPUClock.CoreCount, 1), now, m.server.CPUClock.read())
+		m.loop.After(health.CPUSampleInterval, m.sampleCPU)
+	}
+}
+
+func (m *Monitor) sampleCPU() {
+	now, cpuTime := m.config.Runtime.Now(), m.server.CPUClock.read()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.cpuMeter.RecordSample(now, cpuTime)
+	if now >= m.cpuSamplingUntil {
+		m.cpuMeter = nil
+		cpuStallSeconds.Set(0)
+		return
+	}
+	cpuStallSeconds.Set(m.cpuMeter.GetState().Stall.Seconds())
+	m.loop.After(health.CPUSampleInterval, m.sampleCPU)
+}

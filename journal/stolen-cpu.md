@@ -1,0 +1,49 @@
+# Stolen CPU against overload
+
+## The problem
+
+The [detector of degraded servers](degraded-servers.md) failed in both directions ([where-the-time-goes.md](where-the-time-goes.md)).
+
+- On 90 virtual machines, the four slowest servers had lost 1.4 to 2.4 of 4 cores. Their rounds took 81 to 225 ms at p99, against the median's 20.
+- On nine busy servers, three won 35 to 39 elections each in 120 s, against the median's 2.
+
+Both follow from one input, the round trip of single probes. It mixes a server's own queues with what its host withholds. A busy server was late, lost its leaderships,
+became timely for lack of work, and got them back 5 s later. The guard against that, which ignored all lateness above a baseline of 20 ms, also blinds the detector on a noisy cluster.
+That is a reading of the code and of the runs' tables. The runs' logs were not examined.
+
+## The rule
+
+A verdict oscillates if it depends on its own consequence. So a server is judged only by delay that its own work does not explain.
+
+| Option | Verdict |
+|---|---|
+| Steal from `/proc/stat` | It misses a CPU quota, another process and a stopped process, and does not say how long a burst is. |
+| Run-queue wait from `schedstat` | It includes the wait for the process's own threads, and misses steal. |
+| Move only to a server with at least the same load | The oracle's leader has the most load, and would never move. |
+| Compare each leader with its followers | On shared hosts the better of two followers nearly always looks better, so a healthy cluster would hold elections. It now only chooses the successor. |
+| **A timer's lateness, minus the CPU time per core that the process used meanwhile** | Chosen. Go delays a timer for its own goroutines only while they fill the cores. |
+
+Only the last was built. Its statistic is the fifth-largest of twelve quarter-seconds' maxima: a tail, but one that a single pause does not set.
+
+Three more parts cover what that subtraction cannot see:
+
+- **The least of five round trips** replaces the last one. A checkpoint or a collection delays some probes, and a slow link all.
+- **A busy server is not judged.** It replaces the baseline of 20 ms. The limit is 60% of the cores that the process started with, which one that has lost half cannot reach.
+  A process that its own load drives into a CPU quota is busy too.
+- **No slow leader is replaced by a server in backoff,** which starts at 20 s instead of 5 and doubles. Whatever the delays are, a shard then returns to one server
+  at most five times in its first ten minutes, and once in ten minutes from then on (calculated). Before, only placement respected the backoff.
+
+The oracle has no lower threshold than other leaders. Its server handles three times the packets, whose kernel time is not the process's, so it would chase its own load.
+
+## What failed
+
+- With only the least of three round trips, and a score that needed lateness half of the time, a link with timeouts of TCP was found too late in 5 of 30 simulated seeds.
+  One reply at eight times the limit now counts by itself, and the score is the former one.
+
+## Changed tests
+
+| Test | Change |
+|---|---|
+| `OverloadRaisesSuspicionOnlyOfABrokenLink` | The saturated server reports that it is busy, as a real one does. It must now also keep leading if it is the only busy one. |
+| `SlowServerIsSuspectedAndNotRelayed` | It counts the probes one tick later. The suspicion now arises in the last tick, whose report goes to all servers. |
+| `test/mutation` | "saturated servers keep leading" disables the new rule. Six entries are new. |

@@ -1,0 +1,87 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+
+	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
+)
+
+const failoverSeedCount = 5
+
+func TestFailoverBoundsTheSlowestOrder(t *testing.T) {
+	cutOff := func(s *sale, target *server) {
+		others := s.getGatewayHosts()
+		for _, each := range s.servers {
+			if each != target {
+				others = append(others, each.Host)
+			}
+		}
+		s.Partition([]*simenv.Host{target.Host}, others)
+	}
+	for name, test := range map[string]struct {
+		inject func(*sale, *server)
+		limit  time.Duration
+	}{
+		"kill":      {func(_ *sale, target *server) { target.Kill() }, 200 * time.Millisecond},
+		"pause":     {func(_ *sale, target *server) { target.Pause() }, 500 * time.Millisecond},
+		"partition": {cutOff, 500 * time.Millisecond},
+	} {
+		for role, getTarget := range map[string]func(*sale) *server{
+			"oracle": func(s *sale) *server { return s.oracle },
+			"leader": func(s *sale) *server { return s.other },
+		} {
+			t.Run(name+" of "+role, func(t *testing.T) {
+				runSaleOnSeeds(t, failoverSeedCount, func(s *sale) {
+					stream := s.startOrders(3 * time.Second)
+					s.RunFor(s.DrawDuration(time.Second, 1200*time.Millisecond))
+					test.inject(s, getTarget(s))
+					latencies := stream.getLatencies(0, codes.OK)
+					require.Len(s.t, latencies, stream.totalCount, "orders with an outcome")
+					require.Less(s.t, slices.Max(latencies), test.limit, "slowest order")
+				})
+			})
+		}
+	}
+}
+
+func TestServerThatLosesHalfItsCPULosesItsLeaderships(t *testing.T) {
+	for _, meanBurst := range []time.Duration{10 * time.Millisecond, 40 * time.Millisecond} {
+		t.Run(meanBurst.String(), func(t *testing.T) {
+			runSaleOnSeeds(t, failoverSeedCount, func(s *sale) {
+				const duration, reactionTime = 10 * time.Second, 5 * time.Second
+				stream := s.startOrders(duration)
+				s.oracle.StealCPU(0.5, meanBurst, duration)
+				s.RunFor(reactionTime)
+				require.Zero(s.t, s.countLeaderships(s.oracle))
+				stream.requireUnaffected(reactionTime, s.healthyP99+latencyMargin)
+				require.Zero(s.t, s.countLeaderships(s.oracle))
+			})
+		})
+	}
+}
+
+// The other servers' stalls are as long as those that make a single server degraded.
+func TestOnlyTheWorstOfServersWithStolenCPULosesItsLeaderships(t *testing.T) {
+	runSaleOnSeeds(t, failoverSeedCount, func(s *sale) {
+		const duration = 15 * time.Second
+		expected := s.getTerms()
+		stream := s.startOrders(duration)
+		for _, each := range s.servers {
+			if each == s.oracle {
+				each.StealCPU(0.2, 10*time.Millisecond, 10*time.Second)
+			} else {
+				each.StealCPU(0.2, 10*time.Millisecond, duration)
+			}
+		}
+		s.RunFor(10*time.Second + 100*time.Millisecond)
+		require.Equal(s.t, expected, s.getTerms(), "terms while all servers lose the same share")
+		s.oracle.StealCPU(0.6, 50*time.Millisecond, 5*time.Second)
+		stream.waitForAnswers()
+		require.Zero(s.t, s.countLeaderships(s.oracle))
+	})
+}
