@@ -31,19 +31,25 @@ type testCluster struct {
 	t         *testing.T
 	directory string
 	store     *client.Client
+	// environment is added to that of each command.
+	environment []string
 	// isDown has the processes that the test stopped. Every other one must be running at the end.
 	isDown map[string]bool
 }
 
 // startCluster makes t parallel and starts a cluster. Its directory is kept if t fails.
 func startCluster(t *testing.T, config localcluster.Config) *testCluster {
+	acquireClusterSlot(t)
+	return startAnotherCluster(t, config)
+}
+
+func acquireClusterSlot(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts real processes")
 	}
 	t.Parallel()
 	clusterSlots <- struct{}{}
 	t.Cleanup(func() { <-clusterSlots })
-	return startAnotherCluster(t, config)
 }
 
 func startAnotherCluster(t *testing.T, config localcluster.Config) *testCluster {
@@ -69,7 +75,7 @@ func startAnotherCluster(t *testing.T, config localcluster.Config) *testCluster 
 	defer cancel()
 	cluster, err := localcluster.Start(ctx, config)
 	require.NoError(t, err)
-	c := &testCluster{Cluster: cluster, t: t, directory: directory, isDown: map[string]bool{}}
+	c := &testCluster{Cluster: cluster, t: t, directory: directory, environment: config.Environment, isDown: map[string]bool{}}
 	t.Cleanup(c.checkProcessesAndStop)
 	c.store, err = client.New(c.getConnection())
 	require.NoError(t, err)
@@ -229,7 +235,7 @@ func (c *testCluster) runBinary(path string, args ...string) (string, int) {
 	defer cancel()
 	c.logf("jorvik %v", args)
 	command := exec.CommandContext(ctx, path, args...)
-	command.Env = append(os.Environ(), "JORVIK_CLUSTER_ID="+c.GetClusterID())
+	command.Env = slices.Concat(os.Environ(), c.environment, []string{"JORVIK_CLUSTER_ID=" + c.GetClusterID()})
 	output, err := command.CombinedOutput()
 	require.NotNil(c.t, command.ProcessState, err)
 	return string(output), command.ProcessState.ExitCode()

@@ -114,7 +114,7 @@ func (s *scenario) forEachLeader(inject func(name string)) {
 	s.waitUntilReady()
 }
 
-func (s *scenario) checkHistory() {
+func (s *scenario) checkHistory() *verify.History {
 	recorded, err := s.recording.Finish(s.t.Context())
 	if assert.NoError(s.t, err) {
 		report := verify.Check(recorded)
@@ -129,4 +129,5 @@ func (s *scenario) checkHistory() {
 		require.NoError(s.t, errors.Join(recorded.WriteJSONLines(file), file.Close()))
 		s.t.FailNow()
 	}
+	return recorded
 }

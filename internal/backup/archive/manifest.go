@@ -132,8 +132,8 @@ func ReadHeader(ctx context.Context, store objectstore.Store) (header Header, er
 		return header, err
 	}
 	if err = decodeDocument(headerName, contents[0], &header); err == nil && header.FormatVersion != formatVersion {
-		err = fmt.Errorf("%w: the backup has format version %d, and this program reads version %d",
-			ErrNotRecoverable, header.FormatVersion, formatVersion)
+		err = fmt.Errorf("%w: the %s has format version %d, and this program reads version %d",
+			ErrNotRecoverable, headerName, header.FormatVersion, formatVersion)
 	}
 	return header, err
 }

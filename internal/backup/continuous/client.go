@@ -56,8 +56,8 @@ func (c Client) Restore(
 	if err = cmp.Or(err, checkFieldSize("identity", request.Identity, maxKeyFieldSize)); err == nil {
 		_, err = archive.ParseIdentities(request.Identity)
 	}
-	if request.Until != nil {
-		err = cmp.Or(err, request.Until.CheckValid())
+	if until := request.Until; until != nil && (!until.IsValid() || until.Seconds <= 0) {
+		err = cmp.Or(err, errors.New("until is not a valid time after 1970"))
 	}
 	if request.RequestId == 0 {
 		err = cmp.Or(err, errors.New("request_id is 0"))

@@ -53,18 +53,23 @@ type rounds struct {
 	// work ends when the chain is given up.
 	work scope
 	// nextRound is nil during a round.
-	nextRound  loop.Timer
-	progressAt time.Duration
+	nextRound loop.Timer
 	// isHurried starts each round at once, and onSaved, unless nil, follows each step.
-	isHurried bool
-	onSaved   func()
-	// These are the messages of the last failures of the unfinished round and base.
-	roundError, baseError string
+	isHurried   bool
+	onSaved     func()
+	round, base jobHealth
+}
+
+// jobHealth describes the unfinished round, or the pending base.
+type jobHealth struct {
+	// lastError is empty unless a step has failed.
+	lastError  string
+	progressAt time.Duration
 }
 
 func startRounds(c *coordinator) *rounds {
-	r := &rounds{scope: c.derive(), coordinator: c, service: c.service, record: &c.record, progressAt: c.service.Runtime.Now()}
-	r.work = r.derive()
+	r := &rounds{scope: c.derive(), coordinator: c, service: c.service, record: &c.record}
+	r.work, r.round.progressAt = r.derive(), r.service.Runtime.Now()
 	if chain := &r.record.Chain; chain.StartTS != 0 && chain.ClusterID != r.service.Metadata.GetClusterID() {
 		r.restartChain("an accepted loss has changed the cluster's history")
 	} else {
@@ -75,15 +80,15 @@ func startRounds(c *coordinator) *rounds {
 	return r
 }
 
-func (r *rounds) getError() string { return cmp.Or(r.roundError, r.baseError) }
+func (r *rounds) getError() string { return cmp.Or(r.round.lastError, r.base.lastError) }
 
 // recordFailure logs only the first failure of a round or a base.
-func (r *rounds) recordFailure(lastError *string, err error) {
+func (r *rounds) recordFailure(health *jobHealth, err error) {
 	failureCount.Inc()
-	if *lastError == "" {
+	if health.lastError == "" {
 		r.service.Logger.Warn("a step of the continuous backup failed, and is retried", "error", getErrorMessage(err))
 	}
-	*lastError = getErrorMessage(err)
+	health.lastError = getErrorMessage(err)
 }
 
 // holdHistory keeps the safe point below what the backup has yet to write.
@@ -92,7 +97,7 @@ func (r *rounds) holdHistory() {
 	lagGauge.Set(r.coordinator.getLag().Seconds())
 	switch chain := &r.record.Chain; {
 	case chain.StartTS == 0:
-	case r.service.Runtime.Now()-r.progressAt > r.service.MaxOutage:
+	case r.isStalled(&r.round) || chain.PendingBaseTS != 0 && r.isStalled(&r.base):
 		r.restartChain("it has made no progress for " + r.service.MaxOutage.String())
 	default:
 		heldTS := cmp.Or(chain.PendingBaseTS, chain.EndTS)
@@ -104,11 +109,15 @@ func (r *rounds) holdHistory() {
 	}
 }
 
+func (r *rounds) isStalled(health *jobHealth) bool {
+	return r.service.Runtime.Now()-health.progressAt > r.service.MaxOutage
+}
+
 // restartChain leaves a gap in the recoverable times.
 func (r *rounds) restartChain(cause string) {
 	r.service.Logger.Warn("the continuous backup needs a new base, because " + cause)
 	r.work.cancel()
-	r.work, r.nextRound, r.record.Chain, r.baseError = r.derive(), nil, chain{}, ""
+	r.work, r.nextRound, r.record.Chain, r.base.lastError = r.derive(), nil, chain{}, ""
 	r.coordinator.saveRecord(r.work, r.startRound)
 }
 
@@ -124,8 +133,8 @@ func (r *rounds) startRound() {
 	finish := func(err error) {
 		delay := r.service.RoundInterval - (r.service.Runtime.Now() - startedAt)
 		if err != nil {
-			r.recordFailure(&r.roundError, err)
-		} else if r.roundError = ""; r.isHurried {
+			r.recordFailure(&r.round, err)
+		} else if r.round.lastError = ""; r.isHurried {
 			delay = 0
 		}
 		r.nextRound = r.work.after(max(delay, 0), r.startRound)
@@ -168,11 +177,11 @@ func (r *rounds) extendChain(done func(error)) {
 			current := &r.record.Chain
 			if current.StartTS == 0 {
 				*current = chain{ClusterID: r.service.Metadata.GetClusterID(), StartTS: untilTS}
-				r.progressAt = r.service.Runtime.Now()
+				r.round.progressAt = r.service.Runtime.Now()
 				r.finishWindow(untilTS, done)
 				return
 			}
-			r.runWindowJob(archive.Window{AfterTS: current.EndTS, UntilTS: untilTS}, &r.roundError, func(objects []archive.Object) {
+			r.runWindowJob(archive.Window{AfterTS: current.EndTS, UntilTS: untilTS}, &r.round, func(objects []archive.Object) {
 				current.ChangeCost += computeCost(objects)
 				r.finishWindow(untilTS, done)
 			})
@@ -201,11 +210,12 @@ func (r *rounds) startBase() {
 	if chain.PendingBaseTS == 0 {
 		return
 	}
-	r.runWindowJob(archive.Window{UntilTS: chain.PendingBaseTS}, &r.baseError, func(objects []archive.Object) {
+	r.base.progressAt = r.service.Runtime.Now()
+	r.runWindowJob(archive.Window{UntilTS: chain.PendingBaseTS}, &r.base, func(objects []archive.Object) {
 		if chain.BaseTS == 0 {
 			r.record.RecoverableFromTS = chain.PendingBaseTS
 		}
-		chain.BaseTS, chain.PendingBaseTS, chain.BaseCost, r.baseError = chain.PendingBaseTS, 0, computeCost(objects), ""
+		chain.BaseTS, chain.PendingBaseTS, chain.BaseCost, r.base.lastError = chain.PendingBaseTS, 0, computeCost(objects), ""
 		r.service.Logger.Info("the continuous backup has a new base", "time", archive.FormatTime(chain.BaseTS), "object_count", len(objects))
 		r.saveProgress(func() {})
 	})

@@ -14,17 +14,17 @@ import (
 // windowJob writes one window of all tables. It retries each step until the chain is given up.
 type windowJob struct {
 	scope
-	rounds    *rounds
-	manifest  archive.Manifest
-	lastError *string
+	rounds   *rounds
+	manifest archive.Manifest
+	health   *jobHealth
 	// openRangeCount counts the ranges whose objects the manifest lacks.
 	openRangeCount int
 	done           func([]archive.Object)
 }
 
-func (r *rounds) runWindowJob(window archive.Window, lastError *string, done func([]archive.Object)) {
+func (r *rounds) runWindowJob(window archive.Window, health *jobHealth, done func([]archive.Object)) {
 	job := &windowJob{
-		scope: r.work, rounds: r, lastError: lastError, done: done,
+		scope: r.work, rounds: r, health: health, done: done,
 		manifest: archive.Manifest{ID: r.record.BackupID, Window: window, Recipient: r.record.Recipient},
 	}
 	for _, table := range listTables() {
@@ -42,7 +42,7 @@ func (j *windowJob) addRange(keys keyspace.Range) {
 // startRange uses the directory only as a hint. The seal and the task follow the ranges that the shards have.
 func (j *windowJob) startRange(keys keyspace.Range, failureCount int) {
 	retry := func(err error) {
-		j.rounds.recordFailure(j.lastError, err)
+		j.rounds.recordFailure(j.health, err)
 		j.retry(failureCount, func() { j.startRange(keys, failureCount+1) })
 	}
 	j.rounds.coordinator.getLayout(j.scope, func(layout *meta.Status) {
@@ -70,7 +70,7 @@ func (j *windowJob) captureRange(keys keyspace.Range, address keyspace.Address, 
 			retry(err)
 			return
 		}
-		j.rounds.progressAt = j.rounds.service.Runtime.Now()
+		j.health.progressAt = j.rounds.service.Runtime.Now()
 		j.manifest.Objects = append(j.manifest.Objects, result.Objects...)
 		j.addRange(keyspace.Range{Start: result.Keys.End, End: keys.End})
 		if j.openRangeCount--; j.openRangeCount == 0 {
@@ -87,7 +87,7 @@ func (j *windowJob) writeManifest(failureCount int) {
 		return archive.WriteManifest(ctx, store, &j.manifest)
 	}, func(err error) {
 		if err != nil {
-			j.rounds.recordFailure(j.lastError, err)
+			j.rounds.recordFailure(j.health, err)
 			j.retry(failureCount, func() { j.writeManifest(failureCount + 1) })
 			return
 		}

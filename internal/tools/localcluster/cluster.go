@@ -45,6 +45,8 @@ type Config struct {
 	IsForRestore bool
 	// ServerFlags and GatewayFlags end each command, so they override its defaults.
 	ServerFlags, GatewayFlags []string
+	// Environment has NAME=VALUE entries that every process gets besides those of this one.
+	Environment []string
 	// Advertise, if set, returns the address under which peers reach a server,
 	// such as that of a proxy to listenAddress.
 	Advertise func(name, listenAddress string) string

@@ -2,6 +2,7 @@ package localcluster
 
 import (
 	"os"
+	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/serving/node"
@@ -32,5 +33,5 @@ func (c *Cluster) ReloadClusterID() error {
 // getEnvironment passes the cluster's ID, and hides an inherited one. Unlike the flag,
 // the variable also suits a Config.Binary of an earlier release.
 func (c *Cluster) getEnvironment() []string {
-	return append(os.Environ(), "JORVIK_CLUSTER_ID="+c.clusterID)
+	return slices.Concat(os.Environ(), c.config.Environment, []string{"JORVIK_CLUSTER_ID=" + c.clusterID})
 }

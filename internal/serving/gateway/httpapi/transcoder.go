@@ -65,7 +65,7 @@ func (s *Server) newTranscoder() http.Handler {
 		case r.Method == http.MethodPost && r.URL.RawQuery != "":
 			writeError(w, http.StatusBadRequest, status.New(codes.InvalidArgument, "a POST takes its fields in the body, not in the query string"))
 		case (strings.HasPrefix(r.URL.Path, outcomesPath) || r.URL.Path == continuousBackupPath) && r.URL.RawQuery != "":
-			writeError(w, http.StatusBadRequest, status.Newf(codes.InvalidArgument, "unknown query parameters %q; GetOutcome takes none", r.URL.RawQuery))
+			writeError(w, http.StatusBadRequest, status.Newf(codes.InvalidArgument, "unknown query parameters %q; this route takes none", r.URL.RawQuery))
 		default:
 			s.serveCall(w, r, mux)
 		}
