@@ -49,7 +49,8 @@ func (c *Client) RestoreContinuousBackup(
 		request.Until = timestamppb.New(options.Until)
 	}
 	for {
-		progress, err := c.adminService.RestoreContinuousBackup(ctx, request, writeCall{})
+		// It is no writeCall, which would report the DATA_LOSS of a faulty object as an unknown outcome.
+		progress, err := c.adminService.RestoreContinuousBackup(ctx, request)
 		if err != nil || progress.IsFinished {
 			return progress, err
 		}

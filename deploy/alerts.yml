@@ -134,6 +134,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has not read all its blocks within --scrub-interval. Read its log, and run jorvik node verify."
+      - alert: JorvikBackupLagging
+        expr: max(jorvik_backup_lag_seconds) > 30
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The continuous backup lacks the last {{ $value | humanizeDuration }}. jorvik backup status says why."
       - alert: JorvikWriteStalls
         expr: increase(jorvik_storage_write_stalls_total[5m]) > 0
         for: 5m30s

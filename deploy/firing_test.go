@@ -68,6 +68,7 @@ var casesByAlert = map[string][]alertCase{
 	"JorvikStoreFailure": slices.Concat(listEventCases(`jorvik_rare_path_total{path="replica_store_failure"}`),
 		listEventCases(`jorvik_rare_path_total{path="replica_lost"}`), listEventCases("jorvik_storage_merge_failures_total")),
 	"JorvikDamageNotRepaired":        {{"6m", inputSeries{"jorvik_scrub_damaged_replicas": constantOne}}},
+	"JorvikBackupLagging":            {{"3m", inputSeries{"jorvik_backup_lag_seconds": "31+0x1000"}}},
 	"JorvikScrubOverdue":             {{"6m", inputSeries{"jorvik_scrub_age_ratio": "1.1+0x1000"}}},
 	"JorvikWriteStalls":              {{"6m", inputSeries{"jorvik_storage_write_stalls_total": increasing}}},
 	"JorvikGarbageCollectionFailing": {{"9m", inputSeries{"jorvik_meta_failed_garbage_collections_total": "0+0.08x1000"}}},

@@ -1,0 +1,71 @@
+# Continuous backup
+
+## The problem
+
+A backup was one unencrypted file through one process, so the loss of a data centre lost everything since the last one. The goals: a restore lacks at most
+10 s, a backup costs at most 10% of a sale's CPU and nothing while none runs, it survives failovers, splits, moves and an hour without its destination, and a server restores 200 MB/s.
+
+## Capturing changes
+
+| Option | Why not, or why |
+|---|---|
+| The feed's general scan, `ChangedAfter` | It returns the latest version at a snapshot, so times within a window are lost. It sees neither fences nor counters, and copies each row through a page, a reply and a gateway. |
+| Ship the Raft log | Every order is there twice, as a lock and as a commit by slot, and a restore would have to replay locks across splits. An outage would pin the log, which fills the disk. |
+| Tap `Apply` into a queue | Work on the order path of every replica, and a second path for the time when the queue has overflowed or the process has restarted. |
+| Keep frozen write buffers for some seconds | Cheap in the steady state. But a split or a restart needs a scan of the whole store, which at 8 GiB takes longer than the buffers can be kept, so a sale might never get back to the cheap path. |
+| **Read a window of time from the write buffer and the store's recent blocks** | One path for the steady state, a failover, a split and an outage, and no state on a replica but one timestamp. Chosen. |
+
+The store already had a bound on the commit time of each block. Two kinds of cells escaped it. A counter's version is a log index, so the bound now takes its
+`max_commit_ts` from `Config.GetChangeTime`. That one call for each cell of a checkpoint is the only cost without a backup. The file format is unchanged, and older segments hold nothing that a window can select.
+
+A fence had only a lower bound on its time, often the safe point of 11 minutes earlier. Ideas that failed on paper:
+
+- Send every fence above the safe point again after a failover: 140 million in a sale of mostly rejections.
+- Date fences with a floor in the leader's memory: a new leader has none until the oracle answers, and `ResolveOrder` must not wait for that.
+- Let every replica note its buffer's position and then fetch a timestamp: right, but it cannot be stored in a run's blocks.
+
+So the floor is replicated. `OpCloseOldAttempts(T)` waits until no attempt up to T has a lock in the shard, and `OpSeal(T)` then logs T. From that entry on:
+
+1. Every commit up to T precedes it in the log, because a later lock is classic or began after T (S1, S19).
+2. So does the fence of every attempt up to T, including those whose rejection was answered from logged failures (S35).
+3. A later fence is dated T + 1 or more.
+
+The windows (T1, T2] thus partition versions, deltas and fences exactly, and any replica that has applied the seal reads the same window. No hook in the
+read path was needed, and a follower takes over if the leader's server cannot reach the destination. T is a second old when it is sealed, since the seal makes open attempts up to T classic.
+
+A base is the window (0, T]. Its stored part is folded by key and stays sorted. Its buffered part is written as it is, because the restore adds everything up anyway.
+
+## The recoverable time
+
+One coordinator, on the metadata leader, chooses each T, and writes the window's manifest once the tasks' ranges cover every table. The directory is only a hint: a seal and a
+task each report the range that the shard really has, and the rest is sent again. So a split or a move hides no key, and nothing is handed over between leaders.
+The replicated record has only the chain's ends. A deposed coordinator may still write a manifest, but every manifest is a true statement about its window, and a restore clips overlapping ones.
+
+Per-shard progress without a common T would let one unavailable shard lag alone. But the recoverable time is the minimum anyway, and a restore would have to piece ranges together through splits.
+
+## An outage of the destination
+
+Nothing is queued. The coordinator holds the safe point at the chain's end, and starts no window until the header can be read again. One window then covers the outage.
+The held history is the overwritten versions and deltas, which are at most about as large as the orders of that time. After 6 hours without progress the hold ends, and a new base follows.
+
+## Restore
+
+A range's changes are sorted in memory and summed by key, with runs in an unlinked temporary file beyond 4 objects' worth, and merged with the base's sorted objects as they stream.
+Summing in the runs keeps a hot counter from filling a partition, which ruled out partitioning by hash. Replaying objects one by one would need idempotent deltas, and would write every version.
+Rows go through `Coordinator.Restore`, which leaves existing keys alone, so a repeated or late task is harmless. Receipts for ranges are markers in the cluster, and the resumption needs nothing else.
+[docs/backup.md](../docs/backup.md#restore) lists the checks.
+
+The first merger took `io.EOF` for the end of a source. A broken HTTP connection wraps the same error, and would have cut a base short in silence. Sources now return a flag.
+
+## Libraries
+
+`minio-go` and `filippo.io/age`. The AWS SDK for Go was the first choice, for its handling of profiles, but one of its modules could not be downloaded. `minio-go` does not read `~/.aws/config`.
+Objects are compressed with S2, as the log is.
+
+## Tests
+
+`TestRestoresMatchTheRecordedSale` runs the simulation's random faults beside a backup whose destination fails too. It restores three times into other clusters, under
+crashes and an interruption, and gives the restored lists to the history's checker as reads of the source. `TestContinuousBackupSurvivesTheLossOfEveryServer` does the same with real processes and SeaweedFS.
+A new SeaweedFS takes one write and then delays the next for 15 s, which first looked like a hang in `backup start`.
+
+Changed tests: `TestReceiptsOfShuffledRowsAreCompleteOnlyWithTheLastCall` in `orders/restore` calls `scanReceipts`, which replaced `readReceipts`. In `test/fault`, `checkHistory` returns the history.
