@@ -1,7 +1,12 @@
 package raftlog
 
-// cachedEntryOverhead approximates the memory of a cached entry without its data.
-const cachedEntryOverhead = 192
+const (
+	// cachedEntryOverhead approximates the memory of a cached entry without its data.
+	cachedEntryOverhead = 192
+	// maxUnneededCacheSize is the size above which entries that no replica needs are evicted.
+	// A cache that filled Config.CacheSize would grow the heap at the start of every peak.
+	maxUnneededCacheSize = 16 << 20
+)
 
 // entryCache orders the cached entries of all groups by age. Log.mutex guards it.
 type entryCache struct {
@@ -22,19 +27,32 @@ func (c *entryCache) add(slot cacheSlot) {
 	c.size += int64(slot.size) + cachedEntryOverhead
 }
 
-// evict drops the oldest entries until the cache fits maxSize, but none beyond durableEnd.
+// SetNeededAfter says that no replica is expected to read the entries through index. They may leave the cache early.
+func (g *Group) SetNeededAfter(index uint64) { g.neededAfter.Store(index) }
+
+// findEntry returns nil if the slot has outlived its entry.
+func (s cacheSlot) findEntry() *indexEntry {
+	if g := s.group; s.index > g.entryOffset && s.index <= g.getLastIndex() && g.getEntry(s.index).position == s.position {
+		return g.getEntry(s.index)
+	}
+	return nil
+}
+
+// evict drops the oldest entries until the cache fits maxSize, and then those that are not needed, but none beyond durableEnd.
 func (c *entryCache) evict(maxSize int64, durableEnd position) {
-	for c.size > maxSize && c.slots[0].position <= durableEnd {
+	for c.size > min(maxSize, maxUnneededCacheSize) && c.slots[0].position <= durableEnd {
 		slot := c.slots[0]
+		entry := slot.findEntry()
+		if c.size <= maxSize && entry != nil && slot.index > slot.group.neededAfter.Load() {
+			return
+		}
 		c.slots[0] = cacheSlot{}
 		c.slots = c.slots[1:]
 		c.size -= int64(slot.size) + cachedEntryOverhead
-
-		g := slot.group
-		if slot.index > g.entryOffset && slot.index <= g.getLastIndex() && g.getEntry(slot.index).position == slot.position {
-			g.mutex.Lock()
-			g.getEntry(slot.index).cached = nil
-			g.mutex.Unlock()
+		if entry != nil {
+			slot.group.mutex.Lock()
+			entry.cached = nil
+			slot.group.mutex.Unlock()
 		}
 	}
 }

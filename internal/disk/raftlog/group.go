@@ -5,6 +5,7 @@ import (
 	"hash/crc32"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -58,6 +59,8 @@ type indexEntry struct {
 type Group struct {
 	log *Log
 	id  GroupID
+	// neededAfter is the argument of SetNeededAfter.
+	neededAfter atomic.Uint64
 
 	mutex     sync.Mutex
 	hardState hardState

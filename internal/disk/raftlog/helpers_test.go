@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -29,6 +30,8 @@ type testNode struct {
 	log       *Log
 	// replayCacheSize applies from the next open on.
 	replayCacheSize int64
+	// cacheSize, if not zero, replaces a small one from the next open on.
+	cacheSize int64
 }
 
 func newTestNode(t *testing.T, seed uint64) *testNode {
@@ -42,7 +45,8 @@ func (n *testNode) open() (err error) {
 	process := n.host.Start()
 	n.log, err = Open(Config{
 		Runtime: delayedRuntime{process, &n.faults}, FS: faultyFS{FS: process.FS(), faults: &n.faults}, Logger: process.Logger(), Directory: testDirectory, Owner: n.owner,
-		SegmentSize: 32 << 10, SizeBudget: 256 << 10, CacheSize: 8 << 10, ReplayCacheSize: n.replayCacheSize, RetryInterval: time.Millisecond,
+		SegmentSize: 32 << 10, SizeBudget: 256 << 10, CacheSize: cmp.Or(n.cacheSize, 8<<10),
+		ReplayCacheSize: n.replayCacheSize, RetryInterval: time.Millisecond,
 	})
 	return err
 }

@@ -56,6 +56,7 @@ func (h *Host) scheduleCheckpoints() {
 		if state.isRunning && min(max(r.retainedIndex.Load(), pinnedIndex), state.checkpointIndex) > r.log.getTruncatedIndex() {
 			r.loop.Post(func() { r.truncateLog(pinnedIndex) })
 		}
+		r.log.SetNeededAfter(min(state.appliedIndex, r.retainedIndex.Load()))
 		if state.isApplyPaused {
 			r.loop.Post(r.scheduleFlush)
 		}
