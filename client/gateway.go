@@ -19,7 +19,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
-	"github.com/jorvik-market/jorvik/internal/network/health"
 )
 
 const (
@@ -35,8 +34,6 @@ type gateway struct {
 	sender     *orderSender
 
 	isAvailable  atomic.Bool  // A preference in selectGateway, never a requirement.
-	isSlow       atomic.Bool  // Likewise. compareGateways sets it.
-	needsTrials  atomic.Bool  // The gateway is slow, and may have recovered.
 	hasResponded atomic.Bool  // Set by every response, cleared by monitorHealth.
 	requestCount atomic.Int64 // Orders and calls that are queued or in flight.
 	// silentSince is the start of the first health check that has failed since the last response, or nil.
@@ -46,9 +43,8 @@ type gateway struct {
 	isAvoided atomic.Bool
 
 	latencies latencyMeter
-	// score and stalledAt belong to compareGateways.
-	score     health.GatewayScore
-	stalledAt time.Time
+	// share belongs to compareGateways.
+	share gatewayShare
 
 	lifetime context.Context // Cancelled by close, and with the client's.
 	cancel   context.CancelFunc
@@ -66,7 +62,7 @@ func newGateway(client *Client, scheme, address string, options ...grpc.DialOpti
 		return nil, err
 	}
 	connection.Connect()
-	g := &gateway{client: client, address: address, connection: connection}
+	g := &gateway{client: client, address: address, connection: connection, share: gatewayShare{share: 1}}
 	g.sender = newOrderSender(g)
 	g.lifetime, g.cancel = context.WithCancel(client.lifetime)
 	g.session, g.cancelSession = context.WithCancel(g.lifetime)
@@ -135,7 +131,7 @@ func (g *gateway) monitorHealth() {
 		if hasResponded {
 			g.silentSince.Store(nil)
 		}
-		if !g.isAvailable.Load() || g.isSlow.Load() || (!hasResponded && g.requestCount.Load() > 0) {
+		if !g.isAvailable.Load() || g.latencies.isSlow() || (!hasResponded && g.requestCount.Load() > 0) {
 			g.checkHealth()
 		}
 	}

@@ -47,8 +47,8 @@ func (c *Client) removeGateway(g *gateway) {
 	g.close()
 }
 
-// selectGateway returns the less loaded of two available gateways. It returns previous, which may be
-// nil, or a slow gateway only if no other is available, and an unavailable gateway only if all are.
+// selectGateway returns the less loaded of two available gateways, among which a slow one is drawn by its share.
+// It returns previous, which may be nil, only if no other is available, and an unavailable gateway only if all are.
 func (c *Client) selectGateway(previous *gateway) *gateway {
 	gateways := c.listGateways()
 	startIndex := rand.IntN(len(gateways))
@@ -61,7 +61,7 @@ func (c *Client) selectGateway(previous *gateway) *gateway {
 		if candidate == previous || !candidate.isSelectable() {
 			continue
 		}
-		if candidate.isSlow.Load() {
+		if !candidate.latencies.drawCandidacy() {
 			slow = candidate
 			continue
 		}
@@ -78,15 +78,4 @@ func (c *Client) selectGateway(previous *gateway) *gateway {
 		return previous
 	}
 	return cmp.Or(selected, slow, unavailable, gateways[startIndex])
-}
-
-// selectOrderGateway is selectGateway, except that a few first sends try a slow gateway.
-func (c *Client) selectOrderGateway(previous *gateway) *gateway {
-	gateways := c.listGateways()
-	if index := rand.IntN(trialSpacing * len(gateways)); previous == nil && index < len(gateways) {
-		if trial := gateways[index]; trial.needsTrials.Load() && trial.isSelectable() {
-			return trial
-		}
-	}
-	return c.selectGateway(previous)
 }

@@ -2,69 +2,66 @@ package client
 
 import (
 	"math"
+	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
-
-	"github.com/jorvik-market/jorvik/internal/network/health"
 )
 
-const (
-	comparisonInterval = 125 * time.Millisecond
-	// A slow gateway gets 1/trialSpacing of its share of the orders, which shows its recovery and spares p99.
-	trialSpacing = 500
-	// A gateway without outcomes for stallTimeout gets no trial for trialPause, which outlasts
-	// the 5 s after which a gateway that cannot reach the cluster fails its health check.
-	stallTimeout = 3 * comparisonInterval
-	trialPause   = 7 * time.Second
-)
-
-// latencyMeter sums one gateway's results since the last comparison.
+// latencyMeter sums one gateway's results since the last comparison, and holds the result of that comparison.
 type latencyMeter struct {
-	mutex                    sync.Mutex
-	totalLatency             time.Duration
-	outcomeCount, errorCount int
+	mutex  sync.Mutex
+	sample latencySample
+
+	// lateLimit is a time.Duration, and lostShare the bits of one minus the gateway's share.
+	lateLimit atomic.Int64
+	lostShare atomic.Uint64
 }
 
-func (m *latencyMeter) add(totalLatency time.Duration, outcomeCount, errorCount int) {
+func (m *latencyMeter) getLateLimit() time.Duration { return time.Duration(m.lateLimit.Load()) }
+
+func (m *latencyMeter) add(sample latencySample) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.totalLatency, m.outcomeCount, m.errorCount = m.totalLatency+totalLatency, m.outcomeCount+outcomeCount, m.errorCount+errorCount
+	m.sample.totalLatency += sample.totalLatency
+	m.sample.outcomeCount += sample.outcomeCount
+	m.sample.lateCount += sample.lateCount
+	m.sample.errorCount += sample.errorCount
 }
 
-// takeSample starts the next interval. oldestWait is that of the orders in flight.
-func (m *latencyMeter) takeSample(oldestWait time.Duration) health.GatewaySample {
+// takeSample starts the next interval.
+func (m *latencyMeter) takeSample() latencySample {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	sample := health.GatewaySample{Latency: oldestWait}
-	if m.outcomeCount > 0 {
-		sample = health.GatewaySample{Latency: m.totalLatency / time.Duration(m.outcomeCount), HasOutcomes: true}
-	} else if m.errorCount > 0 {
-		sample.Latency = math.MaxInt64
-	}
-	m.totalLatency, m.outcomeCount, m.errorCount = 0, 0, 0
+	sample := m.sample
+	m.sample = latencySample{}
 	return sample
 }
 
-// compareGateways marks the gateways that answer orders much later than the others, or not at all.
+// isSlow reports that the gateway has less than a full share.
+func (m *latencyMeter) isSlow() bool { return m.lostShare.Load() != 0 }
+
+// drawCandidacy returns true with the probability of the gateway's share.
+func (m *latencyMeter) drawCandidacy() bool {
+	return !m.isSlow() || rand.Float64() >= math.Float64frombits(m.lostShare.Load())
+}
+
+// compareGateways updates the gateways' shares in every comparisonInterval.
 func (c *Client) compareGateways() {
+	var lateLimit time.Duration
 	for sleep(c.lifetime, comparisonInterval) {
-		gateways := c.listGateways()
-		scores, samples := make([]health.GatewayScore, len(gateways)), make([]health.GatewaySample, len(gateways))
+		gateways, now := c.listGateways(), time.Now()
+		shares, samples := make([]*gatewayShare, len(gateways)), make([]latencySample, len(gateways))
 		for index, each := range gateways {
-			var oldestWait time.Duration
+			shares[index], samples[index] = &each.share, each.latencies.takeSample()
 			if stream := each.sender.stream.Load(); stream != nil {
-				oldestWait = stream.getOldestWait()
+				samples[index].oldestWait = stream.getOldestWait()
 			}
-			scores[index], samples[index] = each.score, each.latencies.takeSample(oldestWait)
 		}
-		health.CompareGateways(scores, samples)
-		for index, each := range gateways {
-			if !samples[index].HasOutcomes && samples[index].Latency >= stallTimeout {
-				each.stalledAt = time.Now()
-			}
-			each.score = scores[index]
-			each.isSlow.Store(scores[index].IsSlow)
-			each.needsTrials.Store(scores[index].IsSlow && time.Since(each.stalledAt) > trialPause)
+		lateLimit = updateShares(now, shares, samples, lateLimit)
+		for _, each := range gateways {
+			each.latencies.lateLimit.Store(int64(lateLimit))
+			each.latencies.lostShare.Store(math.Float64bits(1 - each.share.getShare(now)))
 		}
 	}
 }

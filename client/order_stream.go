@@ -147,20 +147,21 @@ func (s *orderStream) receiveResults() {
 func (s *orderStream) removeAnsweredOrders(results []*jorvikv1.PlaceOrderResult, orders []*pendingOrder) []*pendingOrder {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	var removedCount, outcomeCount int
-	var totalLatency time.Duration
-	now := time.Now()
+	var sample latencySample
+	now, lateLimit := time.Now(), s.gateway.latencies.getLateLimit()
 	for _, result := range results {
 		order, batch := s.removeOrder(result.GetSequence())
 		if orders = append(orders, order); order == nil {
 			continue
 		}
-		if removedCount++; result.GetErrorCode() == 0 {
-			outcomeCount, totalLatency = outcomeCount+1, totalLatency+now.Sub(batch.sentAt)
+		if result.GetErrorCode() == 0 {
+			sample.recordOutcome(now.Sub(batch.sentAt), lateLimit)
+		} else {
+			sample.errorCount++
 		}
 	}
-	s.gateway.latencies.add(totalLatency, outcomeCount, removedCount-outcomeCount)
-	s.releaseOrders(removedCount)
+	s.gateway.latencies.add(sample)
+	s.releaseOrders(sample.outcomeCount + sample.errorCount)
 	s.stall.recordResults(now, results, len(s.batches) > 0)
 	return orders
 }

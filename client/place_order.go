@@ -119,7 +119,7 @@ func (c *Client) refuseOrder(order *pendingOrder, cause error) {
 // dispatchOrder returns false, and leaves order to its caller, if the client is closed.
 func (c *Client) dispatchOrder(order *pendingOrder) bool {
 	for {
-		gateway := c.selectOrderGateway(order.lastGateway)
+		gateway := c.selectGateway(order.lastGateway)
 		if order.lastGateway = gateway; gateway.sender.enqueue(order) {
 			return true
 		}

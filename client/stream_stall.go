@@ -12,7 +12,7 @@ import (
 
 // A stream without an answer for maxStreamStall is replaced, because a load balancer keeps it on a
 // gateway that has become unready or is paused.
-const maxStreamStall = trialPause
+const maxStreamStall = stallPause
 
 // streamStall measures for how long an order stream has had no answer. The stream's mutex guards it.
 type streamStall struct {

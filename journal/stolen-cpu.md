@@ -35,8 +35,18 @@ Three more parts cover what that subtraction cannot see:
 
 The oracle has no lower threshold than other leaders. Its server handles three times the packets, whose kernel time is not the process's, so it would chase its own load.
 
+## Gateways
+
+One gateway of 16 had a p99 of 2,834 ms against the median's 116, and the next three 208 to 408. The client compared mean latencies, which hide such a tail,
+and switched a gateway wholly off or on. An idle gateway looks fast, so all clients returned to it together.
+
+It now compares the fraction of late orders, and changes a share in steps. A percentile or a maximum would favor the gateway with fewer samples, and a mean of squares
+would follow one order that waits for a lock. In `gateway_share_test.go`, a model with 16 clients settles within the capacities of two gateways, neither of which could take everything.
+It has not run on separate machines.
+
 ## What failed
 
+- A gateway that had recovered could keep a small share for minutes: one late order of five made an interval late. Timely intervals now earn a credit of up to three late orders.
 - With only the least of three round trips, and a score that needed lateness half of the time, a link with timeouts of TCP was found too late in 5 of 30 simulated seeds.
   One reply at eight times the limit now counts by itself, and the score is the former one.
 
@@ -46,4 +56,5 @@ The oracle has no lower threshold than other leaders. Its server handles three t
 |---|---|
 | `OverloadRaisesSuspicionOnlyOfABrokenLink` | The saturated server reports that it is busy, as a real one does. It must now also keep leading if it is the only busy one. |
 | `SlowServerIsSuspectedAndNotRelayed` | It counts the probes one tick later. The suspicion now arises in the last tick, whose report goes to all servers. |
+| `OnlyAGatewayThatDiffersIsSlow` | Replaced, with the code that it tested, by the tests in `client/gateway_share_test.go`. |
 | `test/mutation` | "saturated servers keep leading" disables the new rule. Six entries are new. |

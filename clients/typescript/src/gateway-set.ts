@@ -3,10 +3,7 @@ import type { Config } from "./config.js";
 import { Code, Failure } from "./errors.js";
 import { Gateway, type GatewayPeers } from "./gateway.js";
 import { Host } from "./host.js";
-import { LatencyScore } from "./latency.js";
-
-/** A slow gateway gets 1/trialSpacing of its share of the orders, which shows its recovery and spares p99. */
-const trialSpacing = 500;
+import { GatewayShare } from "./latency.js";
 
 /** A client's gateways, and the one cluster that it stays with. */
 export class GatewaySet implements GatewayPeers {
@@ -54,8 +51,8 @@ export class GatewaySet implements GatewayPeers {
   }
 
   /**
-   * Returns the less loaded of two available gateways. It returns `previous` or a slow gateway only if no other is
-   * available, and an unavailable gateway only if all are.
+   * Returns the less loaded of two available gateways, among which a slow one is drawn by its share. It returns
+   * `previous` only if no other is available, and an unavailable gateway only if all are.
    */
   selectGateway(previous: Gateway | undefined): Gateway | Failure {
     const gateways = this.#gateways;
@@ -66,21 +63,12 @@ export class GatewaySet implements GatewayPeers {
       if (candidate === undefined || candidate.isAvoided) continue;
       unavailable ??= candidate;
       if (candidate === previous || !candidate.isAvailable) continue;
-      if (candidate.latency.isSlow) slow = candidate;
+      if (!candidate.latency.drawCandidacy()) slow = candidate;
       else if (selected === undefined) selected = candidate;
       else return candidate.requestCount < selected.requestCount ? candidate : selected;
     }
     const repeated = previous?.isAvailable && !previous.isAvoided ? previous : undefined;
     return selected ?? slow ?? repeated ?? unavailable ?? this.#createUnavailableFailure();
-  }
-
-  /** Like `selectGateway`, except that a few first sends try a slow gateway. */
-  selectOrderGateway(previous: Gateway | undefined): Gateway | Failure {
-    if (previous === undefined && Math.random() < 1 / trialSpacing) {
-      const trial = this.#gateways[Math.floor(Math.random() * this.#gateways.length)];
-      if (trial?.latency.needsTrials && trial.isAvailable && !trial.isAvoided) return trial;
-    }
-    return this.selectGateway(previous);
   }
 
   /** Returns a connected gateway. After a failure, nothing has been sent. */
@@ -101,8 +89,8 @@ export class GatewaySet implements GatewayPeers {
     // Until then only the survey checks health, so that it sees all gateways at one time.
     if (this.clusterId === undefined) return;
     for (const gateway of this.#gateways) gateway.monitorHealth();
-    const scores = this.#gateways.map((gateway) => gateway.latency);
-    LatencyScore.compareGateways(scores, now);
+    const shares = this.#gateways.map((gateway) => gateway.latency);
+    GatewayShare.updateShares(shares, now);
   }
 
   close(): void {

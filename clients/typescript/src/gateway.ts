@@ -27,7 +27,7 @@ import {
 import { clusterIdHeader, createMismatchFailure, isClusterRefusal, unknownClusterId } from "./cluster-pin.js";
 import { type Address, type Config, formatAddress } from "./config.js";
 import { Code, Failure } from "./errors.js";
-import { LatencyScore } from "./latency.js";
+import { GatewayShare } from "./latency.js";
 
 const channelOptions: ChannelOptions = {
   // gRPC would silently resend a call that ends with REFUSED_STREAM, which HAProxy also gives after forwarding it.
@@ -59,7 +59,7 @@ export interface GatewayPeers {
 /** The connection to one gateway, and its health. */
 export class Gateway {
   readonly address: string;
-  readonly latency = new LatencyScore();
+  readonly latency = new GatewayShare();
   /** A preference in the selection of a gateway, never a requirement. */
   isAvailable = true;
   /** Its host name no longer lists it, and lists another gateway that is available. */

@@ -52,7 +52,7 @@ export class OrderPlacer {
       });
       return;
     }
-    const gateway = this.gateways.selectOrderGateway(order.lastGateway);
+    const gateway = this.gateways.selectGateway(order.lastGateway);
     if (gateway instanceof Failure) {
       order.retry(gateway);
       return;

@@ -10,7 +10,7 @@ import {
   PlaceOrdersRequestSchema,
   type PlaceOrdersResponse,
 } from "./generated/jorvik/v1/order_store_pb.js";
-import { trialPauseMs } from "./latency.js";
+import { stallPauseMs } from "./latency.js";
 import { convertOutcome, type OrderOutcome } from "./result.js";
 import { SequenceQueue } from "./sequence-queue.js";
 
@@ -62,7 +62,7 @@ export class OrderStream {
 
   /** A load balancer keeps a stream on a gateway that has become unready or is paused, so it must be replaced. */
   hasStalled(now: number): boolean {
-    return now - (this.#stallStartTime ?? now) > trialPauseMs;
+    return now - (this.#stallStartTime ?? now) > stallPauseMs;
   }
 
   sendOrders(orders: readonly SentOrder[]): void {

@@ -283,21 +283,3 @@ func TestBackoffDoublesWithEachRelapse(t *testing.T) {
 	now += 2 * maxBackoff
 	require.Equal(t, minBackoff, measureBackoff())
 }
-
-func TestOnlyAGatewayThatDiffersIsSlow(t *testing.T) {
-	fast, slow := GatewaySample{20 * time.Millisecond, true}, GatewaySample{100 * time.Millisecond, true}
-	stalled, idle := GatewaySample{Latency: time.Second}, GatewaySample{}
-	scores := make([]GatewayScore, 2)
-	for i, step := range []struct {
-		samples  []GatewaySample
-		expected bool
-	}{
-		{[]GatewaySample{slow, slow}, false}, {[]GatewaySample{stalled, stalled}, false}, {[]GatewaySample{slow, fast}, true},
-		{[]GatewaySample{idle, fast}, true}, {[]GatewaySample{fast, fast}, false}, {[]GatewaySample{stalled, fast}, true},
-	} {
-		for range slowGatewayScore {
-			CompareGateways(scores, step.samples)
-		}
-		require.Equal(t, [2]bool{step.expected, false}, [2]bool{scores[0].IsSlow, scores[1].IsSlow}, "step %d", i)
-	}
-}
