@@ -58,7 +58,7 @@ var mutations = []mutation{
 		{"kv/mvcc/recent_commits.go", "max(c.floor, expired.maxCommitTS)", "c.floor"},
 	}},
 	{"S10 deltas at one commit_ts overwrite", []edit{
-		{"kv/mvcc/apply.go", "pending.amount += ", "pending.amount = "},
+		{"kv/mvcc/pending_counters.go", "newest.amount += ", "newest.amount = "},
 	}},
 	{"S11 reads ignore locks", []edit{
 		{"kv/shard/read.go", "return lock.StartTS <= r.StartTS &&", "return r.Op != kv.OpRead && lock.StartTS <= r.StartTS &&"},

@@ -1,18 +1,23 @@
 package mvcc
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/prefetch"
-	"github.com/jorvik-market/jorvik/internal/disk/storage"
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
 
 // Apply applies one entry made by an Evaluator. It keeps no slice of it.
 func (s *State) Apply(entry []byte) {
+	s.ApplyDeferred()
+	s.finishEntry(s.applyEntry(entry))
+	s.flushQueued()
+}
+
+// applyEntry may leave changes for flushQueued.
+func (s *State) applyEntry(entry []byte) error {
 	locks, others := splitEntry(entry)
 	for previous := (lockContext{}); locks.Len() > 0; {
 		lock, arena := s.locks.addWithArena(readDifference(&locks, &previous.slot))
@@ -32,16 +37,19 @@ func (s *State) Apply(entry []byte) {
 			s.applyEffect(&s.decoded[i])
 		}
 	}
-	s.finishEntry(cmp.Or(locks.Err(), others.Err()))
+	return cmp.Or(locks.Err(), others.Err())
 }
 
 func (s *State) finishEntry(err error) {
 	if err != nil {
 		panic(fmt.Sprintf("log entry for range %v: %v", s.keys, err))
 	}
-	s.flushDelta()
-	s.flushResident()
 	s.active.entryCount++
+}
+
+func (s *State) flushQueued() {
+	s.flushCounters()
+	s.flushResident()
 }
 
 // prefetchCommits overlaps the cache misses of the locks that group commits, and then those of their mutations.
@@ -69,10 +77,10 @@ func (s *State) applyEffect(e *effect) {
 	case effectCommitValue, effectCommitCounter, effectCommitGated:
 		s.applyCommit(e)
 	case effectWriteCell:
-		s.flushDelta()
-		s.active.add(e.key, e.number, e.value)
-		s.queueResidentCell(storage.Cell{Key: e.key, Version: e.number, Value: e.value})
-		s.observeCell(storage.Cell{Key: e.key, Version: e.number, Value: e.value})
+		s.flushCounters()
+		cell := s.active.add(e.key, e.number, e.value)
+		s.queueResidentCell(cell)
+		s.observeCell(cell)
 	case effectSetSafePoint:
 		s.safePoint = keyspace.Timestamp(e.number)
 	case effectCollect:
@@ -91,41 +99,21 @@ func (s *State) applyCommit(e *effect) {
 	s.maxCommitTS = max(s.maxCommitTS, commitTS)
 	if !kind.IsCounter() {
 		content := mutation.GetValue()
-		s.queueResidentVersion(key, content, s.active.addVersion(key, startTS, commitTS, content), commitTS)
+		storedKey, value := s.active.addVersion(key, startTS, commitTS, content)
+		s.queueResidentVersion(storedKey, content, value, commitTS)
 		s.observeVersion(key, content, commitTS)
 		return
 	}
-	pending, gate := &s.pending, e.value
-	if pending.commitTS != commitTS || kind == kv.SetGate || pending.formerGate != nil || !bytes.Equal(pending.key, key) {
-		s.flushDelta()
-		pending.key, pending.commitTS, pending.amount, pending.creates, pending.formerGate = key, commitTS, 0, false, nil
-	}
-	if pending.creates = pending.creates || kind == kv.CreateCounter; kind == kv.SetGate {
-		pending.formerGate, gate = gate, mutation.GetValue()
+	change := delta{commitTS: commitTS, creates: kind == kv.CreateCounter}
+	after := counterState{value: e.counterValue, maxCommitTS: commitTS + keyspace.Timestamp(e.commitAge), gate: e.value}
+	var dependentValue []byte
+	if kind == kv.SetGate {
+		change.formerGate, after.gate = after.gate, mutation.GetValue()
 	} else {
-		amount, _, content, _ := mutation.GetDelta()
-		if pending.amount += amount; content != nil {
-			s.scratch = kv.AppendDependentKey(s.scratch[:0], key, mutation.GetPrimary())
-			s.active.addVersion(s.scratch, startTS, commitTS, content)
-		}
+		change.amount, _, dependentValue, _ = mutation.GetDelta()
 	}
-	pending.after.value, pending.after.maxCommitTS, pending.after.gate = e.counterValue, commitTS+keyspace.Timestamp(e.commitAge), gate
-}
-
-// pendingDelta sums consecutive commits on one counter at one commit_ts, so that
-// a hot counter adds one record per batch and not one per order.
-type pendingDelta struct {
-	key []byte
-	delta
-	after counterState
-}
-
-func (s *State) flushDelta() {
-	if pending := &s.pending; pending.key != nil {
-		record := s.active.beginRecord(pending.key, 0, maxOneDeltaCounterSize)
-		withHeader := pending.after.appendHeader(record)
-		s.active.finishRecord(pending.after.appendDelta(withHeader, pending.delta))
-		s.queueResident(pending.key, withHeader[len(record):], 0)
-		pending.key = nil
+	if s.addDelta(key, change, after, mutation.MayExhaust()); dependentValue != nil {
+		s.scratch = kv.AppendDependentKey(s.scratch[:0], key, mutation.GetPrimary())
+		s.active.addVersion(s.scratch, startTS, commitTS, dependentValue)
 	}
 }

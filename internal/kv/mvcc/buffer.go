@@ -108,14 +108,16 @@ func newWriteBuffer(expectedCount int) *writeBuffer {
 	return &writeBuffer{records: records{locators: make([]locator, 0, expectedCount)}}
 }
 
-func (b *writeBuffer) add(key []byte, version uint64, value []byte) {
-	b.finishRecord(append(b.beginRecord(key, version, len(value)), value...))
+// add returns the buffer's copy of the cell.
+func (b *writeBuffer) add(key []byte, version uint64, value []byte) storage.Cell {
+	record := b.beginRecord(key, version, len(value))
+	return storage.Cell{Key: record[recordHeaderSize:], Version: version, Value: b.finishRecord(append(record, value...))}
 }
 
-// addVersion returns the value of the version's cell.
-func (b *writeBuffer) addVersion(key []byte, startTS, commitTS keyspace.Timestamp, content []byte) (value []byte) {
+// addVersion returns the buffer's copy of key, and the value of the version's cell.
+func (b *writeBuffer) addVersion(key []byte, startTS, commitTS keyspace.Timestamp, content []byte) (storedKey, value []byte) {
 	record := b.beginRecord(key, uint64(commitTS), maxVersionHeaderSize+len(content))
-	return b.finishRecord(appendVersion(record, startTS, commitTS, content))
+	return record[recordHeaderSize:], b.finishRecord(appendVersion(record, startTS, commitTS, content))
 }
 
 // beginRecord returns a record without its value. The caller appends up to maxValueSize bytes, and calls finishRecord.

@@ -26,11 +26,8 @@ const (
 // cellHasGate is set in the kind of a counter that has ever had a gate.
 const cellHasGate byte = 0x80
 
-// These bound a version's bytes before its value, and a counter's cell with one delta.
-const (
-	maxVersionHeaderSize   = 1 + binary.MaxVarintLen64
-	maxOneDeltaCounterSize = 1 + 8 + 3*binary.MaxVarintLen64 + 2*(1+kv.MaxGateSize)
-)
+// maxVersionHeaderSize bounds a version's bytes before its value.
+const maxVersionHeaderSize = 1 + binary.MaxVarintLen64
 
 // undatedFenceVersion is that of every fence of format version 1.
 const undatedFenceVersion = math.MaxUint64

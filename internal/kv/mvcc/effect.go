@@ -3,6 +3,7 @@ package mvcc
 import (
 	"encoding/binary"
 
+	"github.com/jorvik-market/jorvik/internal/base/bufferpool"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/wire"
 	"github.com/jorvik-market/jorvik/internal/kv"
@@ -71,6 +72,12 @@ func readDifference[T ~uint64](reader *wire.Reader, previous *T) T {
 	return *previous
 }
 
+const (
+	entryTrailerSize = 4
+	// maxLockFieldsSize bounds a logged lock without its mutation.
+	maxLockFieldsSize = 64
+)
+
 // effects builds one log entry.
 type effects struct {
 	locks        []byte
@@ -81,18 +88,18 @@ type effects struct {
 
 func (e *effects) getSize() int { return len(e.locks) + len(e.data) }
 
-// take returns the entry, which is valid until the next effect, and starts another. The size of
-// the locks ends the entry, so that they need not be copied.
+// take returns the entry, and starts another in a pooled buffer. The size of the locks ends the entry,
+// so that they need not be copied.
 func (e *effects) take() []byte {
-	entry := binary.LittleEndian.AppendUint32(append(e.locks, e.data...), uint32(len(e.locks)))
-	*e = effects{locks: entry[:0], data: e.data[:0]}
+	entry := append(bufferpool.Grow(e.locks, len(e.data)+entryTrailerSize), e.data...)
+	entry = binary.LittleEndian.AppendUint32(entry, uint32(len(e.locks)))
+	*e = effects{locks: bufferpool.Get(len(entry))[:0], data: e.data[:0]}
 	return entry
 }
 
 // splitEntry returns the two lists of an entry.
 func splitEntry(entry []byte) (locks, others wire.Reader) {
-	const trailerSize = 4
-	if end := len(entry) - trailerSize; end >= 0 {
+	if end := len(entry) - entryTrailerSize; end >= 0 {
 		if locksSize := int(binary.LittleEndian.Uint32(entry[end:])); locksSize <= end {
 			return wire.NewReader(entry[:locksSize]), wire.NewReader(entry[locksSize:end])
 		}
@@ -102,7 +109,8 @@ func splitEntry(entry []byte) (locks, others wire.Reader) {
 }
 
 func (e *effects) addLock(slot kv.LockSlot, attempt *kv.Attempt, mutation kv.EncodedMutation) {
-	data := append(appendDifference(e.locks, slot, &e.previousLock.slot), 0)
+	data := bufferpool.Grow(e.locks, maxLockFieldsSize+len(mutation))
+	data = append(appendDifference(data, slot, &e.previousLock.slot), 0)
 	flagsOffset, flags := len(data)-1, byte(0)
 	data = appendDifference(data, attempt.StartTS, &e.previousLock.startTS)
 	switch attempt.MinCommitTS {

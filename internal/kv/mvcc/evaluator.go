@@ -209,8 +209,8 @@ func (e *Evaluator) recordWrite(row *Row) {
 // EntrySize returns the size of the entry that TakeEntry would return.
 func (e *Evaluator) EntrySize() int { return e.effects.getSize() }
 
-// TakeEntry returns the effects since the last call as a log entry, which is
-// valid until the next effect. EntrySize must not be zero.
+// TakeEntry returns the effects since the last call as a log entry, which the
+// caller may put in the bufferpool. EntrySize must not be zero.
 func (e *Evaluator) TakeEntry() []byte {
 	e.entryWriteCounts, e.openWriteCount = append(e.entryWriteCounts, e.openWriteCount), 0
 	return e.effects.take()

@@ -3,7 +3,6 @@ package mvcc
 import (
 	"bytes"
 	"encoding/binary"
-	"fmt"
 	"slices"
 
 	"github.com/klauspost/compress/s2"
@@ -25,46 +24,38 @@ func EncodeProposal(buffer, entry []byte) []byte {
 	return buffer[:len(buffer)+len(s2.Encode(buffer[len(buffer):cap(buffer)], entry))]
 }
 
-// ApplyProposal applies the deferred proposals and then proposal, of any format. It returns the size of its entry.
-func (s *State) ApplyProposal(proposal []byte) (entrySize int) {
-	s.ApplyDeferred()
+// applyProposal takes a proposal of any format.
+func (s *State) applyProposal(proposal []byte) error {
 	compressed, isCurrent := bytes.CutPrefix(proposal, proposalPrefix)
 	entrySize, err := s2.DecodedLen(compressed)
+	if err != nil {
+		return err
+	}
 	entry := bufferpool.Get(entrySize)
 	defer bufferpool.Put(entry)
-	if err == nil {
-		_, err = s2.Decode(entry, compressed)
-	}
-	if err != nil {
-		panic(fmt.Sprintf("proposal of %d bytes for range %v: %v", len(proposal), s.keys, err))
+	if _, err := s2.Decode(entry, compressed); err != nil {
+		return err
 	}
 	if isCurrent {
-		s.Apply(entry)
-	} else {
-		s.finishEntry(s.applyVersion3(entry))
+		return s.applyEntry(entry)
 	}
-	return entrySize
+	return s.applyVersion3(entry)
 }
 
-// DeferProposal is ApplyProposal for a follower, whose state nothing reads. It applies many proposals together,
-// so that most locks commit while they are still in the CPU cache. ApplyDeferred must precede any read.
+// DeferProposal is for a follower, whose state nothing reads. It applies many proposals together, so that
+// most locks commit while they are still in the CPU cache. ApplyDeferred must precede any read.
 func (s *State) DeferProposal(proposal []byte) {
-	if len(s.deferred)+len(proposal) >= maxDeferredSize {
-		s.ApplyProposal(proposal)
-	} else {
-		s.deferred = wire.AppendBytes(bufferpool.Grow(s.deferred, binary.MaxVarintLen32+len(proposal)), proposal)
+	s.deferred = wire.AppendBytes(bufferpool.Grow(s.deferred, binary.MaxVarintLen32+len(proposal)), proposal)
+	if len(s.deferred) >= maxDeferredSize {
+		s.ApplyDeferred()
 	}
 }
 
 // ApplyDeferred applies what DeferProposal has not.
 func (s *State) ApplyDeferred() {
-	if len(s.deferred) == 0 {
-		return
+	for reader := wire.NewReader(s.deferred); reader.Len() > 0; {
+		s.finishEntry(s.applyProposal(reader.Bytes()))
 	}
-	deferred := s.deferred
-	s.deferred = nil
-	for reader := wire.NewReader(deferred); reader.Len() > 0; {
-		s.ApplyProposal(reader.Bytes())
-	}
-	s.deferred = deferred[:0]
+	s.deferred = s.deferred[:0]
+	s.flushQueued()
 }

@@ -11,9 +11,13 @@ const (
 	sellingScore  = 8 * commitScore
 	maxSalesScore = 2 * sellingScore
 	// salesTimeout without a commit resets the score.
-	salesTimeout        = 10 * time.Second
+	salesTimeout = 10 * time.Second
+	// A record at maxSalesScore ignores further commits for the rest of a salesPeriod, which spares them the map.
+	salesPeriod         = 100 * time.Millisecond
 	maxSalesRecordCount = 1 << 16
 )
+
+func getSalesPeriod(now time.Duration) uint32 { return uint32(now/salesPeriod) + 1 }
 
 type salesRecord struct {
 	score       int
@@ -36,14 +40,17 @@ func (s recentSales) isSelling(row *Row, now time.Duration) bool {
 }
 
 func (s recentSales) addCommit(lock *Lock, now time.Duration) {
-	if !lock.isStockDecrement {
+	if !lock.isStockDecrement || lock.row.maxScorePeriod == getSalesPeriod(now) {
 		return
 	}
 	record, isKnown := s[lock.row.hash]
 	if !isKnown && len(s) >= maxSalesRecordCount {
 		clear(s)
 	}
-	s[lock.row.hash] = salesRecord{score: min(record.getScore(now)+commitScore, maxSalesScore), committedAt: now}
+	record = salesRecord{score: min(record.getScore(now)+commitScore, maxSalesScore), committedAt: now}
+	if s[lock.row.hash] = record; record.score == maxSalesScore {
+		lock.row.maxScorePeriod = getSalesPeriod(now)
+	}
 }
 
 func (s recentSales) addRollback(lock *Lock) {
@@ -52,6 +59,7 @@ func (s recentSales) addRollback(lock *Lock) {
 	}
 	if record := s[lock.row.hash]; record.score > 0 {
 		record.score--
+		lock.row.maxScorePeriod = 0
 		s[lock.row.hash] = record
 	}
 }

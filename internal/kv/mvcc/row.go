@@ -27,6 +27,10 @@ type Row struct {
 	// WaiterCount belongs to the caller, which keeps the row's wait queue.
 	WaiterCount int32
 	reserve     reservation
+	// QueuedPrewriteCount belongs to the caller, and counts the prewrites in its load queue.
+	QueuedPrewriteCount int32
+	// maxScorePeriod is the getSalesPeriod in which recentSales has given the row its highest score, or zero.
+	maxScorePeriod uint32
 	// unitsByPrimary, unless nil, sums the locked decrements by the hash of their primary key.
 	unitsByPrimary map[uint64]uint64
 	// History is complete only if isLoaded.
@@ -35,8 +39,6 @@ type Row struct {
 	key []byte
 	// GateChangePriority belongs to the caller. It is that of the oldest waiting SetGate, or zero.
 	GateChangePriority keyspace.Timestamp
-	// QueuedPrewriteCount belongs to the caller, and counts the prewrites in its load queue.
-	QueuedPrewriteCount int32
 }
 
 // committedRowSize is the part of a Row that a commit uses.

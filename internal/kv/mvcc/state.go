@@ -37,7 +37,7 @@ type State struct {
 
 	// deferred has the proposals that DeferProposal has not applied, each with its length.
 	deferred []byte
-	pending  pendingDelta
+	pending  pendingCounters
 	// decoded is scratch space for the effects that are being applied.
 	decoded       [groupSize]effect
 	scratch       []byte
@@ -131,7 +131,7 @@ func (s *State) UpdateIndex() { s.active.updateIndex() }
 // No other checkpoint may have id.
 func (s *State) BeginCheckpoint(index uint64, id CheckpointID) storage.Checkpoint {
 	s.ApplyDeferred()
-	s.deferred = nil // An idle shard keeps no buffer.
+	s.deferred, s.pending = nil, pendingCounters{} // An idle shard keeps no scratch space.
 	count := len(s.active.locators)
 	s.frozen, s.active, s.checkpointID = s.active, newWriteBuffer(count+count/8), id
 	checkpoint := storage.Checkpoint{State: s.encodeRecord(), Cells: s.frozen.sortCells(index), CellCount: count}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/jorvik-market/jorvik/internal/base/bufferpool"
 	"github.com/jorvik-market/jorvik/internal/base/flow"
 	"github.com/jorvik-market/jorvik/internal/base/metrics"
 	"github.com/jorvik-market/jorvik/internal/kv"
@@ -48,6 +49,8 @@ type barrier struct {
 }
 
 type round struct {
+	// entry is the uncompressed proposal, if there is one.
+	entry     []byte
 	replies   outbox
 	reads     []read
 	startedAt time.Duration
@@ -128,6 +131,7 @@ func (l *leader) flush() {
 		return
 	}
 	entry := l.evaluator.TakeEntry()
+	closed.entry = entry
 	l.unappliedBytes += len(entry)
 	l.proposed = append(l.proposed, closed)
 	proposalCount.Inc()
@@ -136,12 +140,14 @@ func (l *leader) flush() {
 	l.machine.group.Propose(l.compressed)
 }
 
-// finishProposal is called when the oldest proposed entry has applied.
-func (l *leader) finishProposal(entrySize int) {
+// applyProposal is called when the oldest proposed entry has committed.
+func (l *leader) applyProposal() {
 	applied := l.proposed[0]
 	l.proposed[0] = round{}
 	l.proposed = l.proposed[1:]
-	l.unappliedBytes -= entrySize
+	l.machine.State.Apply(applied.entry)
+	l.unappliedBytes -= len(applied.entry)
+	bufferpool.Put(applied.entry)
 	l.appliedSlot = applied.lastSlot
 	l.evaluator.FinishEntry()
 	l.release(applied)

@@ -33,7 +33,7 @@ func (m *machine) Apply(proposal []byte) {
 		m.DeferProposal(proposal)
 		return
 	}
-	m.leader.finishProposal(m.ApplyProposal(proposal))
+	m.leader.applyProposal()
 	m.UpdateIndex()
 	m.reportPendingExpiry()
 }
