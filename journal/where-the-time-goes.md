@@ -274,3 +274,9 @@ Cost, with the sale's other calls.
 | CPU of workers, µs per attempt | 60 | 69 |
 | Disk bytes per attempt | 2,964 | 4,261 |
 | Disk bytes per committed order | 4,970 | 7,145 |
+
+## The questions after the second step of the batch path
+
+- The oracle's clients now share a budget, busy nodes start fewer rounds, leaderships leave servers whose CPU is stolen, and cached items wait for no lock.
+  A simulation has no cost for a packet and no stolen CPU. What is the whole sale's tail on 90 servers now, and what sets it?
+- Do nine servers with 20 GB each now have the CPU and the memory for the whole sale?
