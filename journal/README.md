@@ -8,6 +8,7 @@ of its day; [docs/](../docs/) describes today's. [bugs/](bugs/) has one report f
 - [Answering an order once its locks are durable](fast-commit.md)
 - [An independent check of fast commit](fast-commit-check.md)
 - [Captures commit fast](fast-capture.md)
+- [Tests that had become weaker](restored-test-strictness.md)
 - [A capture whose batch record is lost](lost-batch-record.md)
 - [Rejections in one round](fast-rejection.md)
 - [Batch records](batch-records.md)

@@ -30,4 +30,7 @@ After such a loss, an answered capture and one that was sent just after `expires
 
 `test/commitmodel` has a second model, of one capture and its deadline. It finds the former rule's counterexample, and one for each of three weakenings of the new rule.
 `TestRecoveryIgnoresALateBatchTimestampOnlyAfterALossOfRecords` and `TestLossTimestampSeparatesTheBatchesThatMayHaveLostTheirRecords` fail under the three mutations of S38.
+On six real servers, one metadata voter lagged and everything else was killed while captures were answered. After the accepted loss, the former code had expired 2 of 319 and 5 of 304
+answered captures. With S38 none of 325 and 305 was lost, and 2 committed in their last millisecond. A first trial killed only the gateway and the metadata voters, and showed nothing: the commit leaves the gateway with the answer.
+
 Two mutations of S24 quote the new source text, and weaken the same rules as before.

@@ -61,6 +61,7 @@ func (f *injector) injectRandomFaults() {
 		{1, f.rollBackRecentAcknowledgements},
 		{1, f.newDiskFault(f.eraseDiskOf)},
 		{3, f.newDiskFault(f.damageFilesOf)},
+		{2, f.newDiskFault(f.failLogWritesOf)},
 		{1, f.damageManyStores},
 		{1, f.damageCoveredFrames},
 		{1, f.failReads},

@@ -54,6 +54,21 @@ func (f *injector) damageFilesOf(s *server) {
 	}
 }
 
+// failLogWritesOf makes every segment of a running server's log unwritable, so that it must retry in a new one.
+func (f *injector) failLogWritesOf(s *server) {
+	if s.Process() == nil || !f.isFaultAllowed(s, true) {
+		return
+	}
+	f.logFault("fail log writes", "host", s.Address())
+	for _, name := range s.Disk().ListFiles(logDirectory) {
+		if path.Ext(name) == ".segment" {
+			s.Disk().MakeUnwritable(name)
+		}
+	}
+	s.markFaulty()
+	f.crashLater(s)
+}
+
 // drawPath returns a file or directory, or "" if the disk has none. Each kind has a fair chance.
 func (f *injector) drawPath(disk *simenv.Disk) string {
 	files := disk.ListFiles(dataDirectory)
