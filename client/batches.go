@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/serving/apicodec"
 )
 
 // BatchCaptureOrders is CaptureOrder for up to 10,000 orders, each in its own transaction. It returns one result
@@ -97,15 +98,15 @@ func newResultCountError(resultCount, requestCount int) error {
 }
 
 func (c *Client) captureTogether(ctx context.Context, orderIDs []string) ([]answer[*jorvikv1.Order], error) {
-	var response jorvikv1.BatchCaptureOrdersResponse
-	err := c.sendOnce(ctx, jorvikv1.OrderService_BatchCaptureOrders_FullMethodName, &jorvikv1.BatchCaptureOrdersRequest{OrderIds: orderIDs, IncludeOrders: true}, &response)
-	return convertResults(response.Results, (*jorvikv1.BatchResult).GetOrder), err
+	var results apicodec.BatchResults
+	err := c.sendOnce(ctx, jorvikv1.OrderService_BatchCaptureOrders_FullMethodName, &jorvikv1.BatchCaptureOrdersRequest{OrderIds: orderIDs, IncludeOrders: true}, &results)
+	return convertResults(results, (*jorvikv1.BatchResult).GetOrder), err
 }
 
 func (c *Client) cancelTogether(ctx context.Context, orderIDs []string) ([]answer[*jorvikv1.CancelOrderResponse], error) {
-	var response jorvikv1.BatchCancelOrdersResponse
-	err := c.sendOnce(ctx, jorvikv1.OrderService_BatchCancelOrders_FullMethodName, &jorvikv1.BatchCancelOrdersRequest{OrderIds: orderIDs, IncludeOrders: true}, &response)
-	return convertResults(response.Results, func(result *jorvikv1.BatchResult) *jorvikv1.CancelOrderResponse {
+	var results apicodec.BatchResults
+	err := c.sendOnce(ctx, jorvikv1.OrderService_BatchCancelOrders_FullMethodName, &jorvikv1.BatchCancelOrdersRequest{OrderIds: orderIDs, IncludeOrders: true}, &results)
+	return convertResults(results, func(result *jorvikv1.BatchResult) *jorvikv1.CancelOrderResponse {
 		return &jorvikv1.CancelOrderResponse{Order: result.Order, Outcome: result.Outcome}
 	}), err
 }

@@ -7,15 +7,19 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/jorvik-market/jorvik/internal/base/flow"
 )
 
 const (
 	maxCoalescedCount = 256
+	// A message costs both ends as much as 30 captures, so calls gather for 1 ms for every callsPerMillisecond open ones.
+	callsPerMillisecond = 512
+	maxGatherTime       = 2 * time.Millisecond
 	// A message is answered with its slowest part. After coalescedTimeout each caller sends its own
 	// request, so an unavailable shard delays the calls that avoid it by no more. A shorter time
 	// would also end under overload, which the far costlier single calls then prolong.
@@ -131,7 +135,7 @@ func (c *coalescer[Request, Response]) getGatherTime(callCount int64) time.Durat
 	if c.client.config.DisableRetries || soloUntil != nil && callCount <= maxSoloCount && time.Now().Before(*soloUntil) {
 		return 0
 	}
-	return flow.GetClientGatherTime(callCount)
+	return max(flow.GetClientGatherTime(callCount), min(time.Duration(callCount/callsPerMillisecond)*time.Millisecond, maxGatherTime))
 }
 
 // repeatCall completes a call whose shared message gave it lastError.
@@ -229,6 +233,6 @@ func (c *coalescer[Request, Response]) runCallbacks(shared *sharedSend[Request, 
 }
 
 // sendOnce sends a unary call without retries.
-func (c *Client) sendOnce(ctx context.Context, method string, request, response proto.Message) error {
+func (c *Client) sendOnce(ctx context.Context, method string, request proto.Message, response resettable) error {
 	return c.selectGateway(nil).sendCall(ctx, &unaryCall{method: method, request: request, response: response})
 }

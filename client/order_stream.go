@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/serving/apicodec"
 	"github.com/jorvik-market/jorvik/internal/serving/clusterpin"
 )
 
@@ -25,7 +26,7 @@ type orderStream struct {
 	gateway *gateway
 	stream  grpc.BidiStreamingClient[jorvikv1.PlaceOrdersRequest, jorvikv1.PlaceOrdersResponse]
 	cancel  context.CancelFunc
-	message encodedMessage // The sender's buffer.
+	message apicodec.Encoded // The sender's buffer.
 	// isDraining means that the gateway has asked for the stream to be closed.
 	isDraining atomic.Bool
 
@@ -88,7 +89,7 @@ func (s *orderStream) send(orders []*pendingOrder) {
 			batch.earliestDeadline = order.deadline
 		}
 		batch.orders = append(batch.orders, order)
-		s.message = s.message.appendOrder(order.encoded)
+		s.message = protowire.AppendBytes(append(s.message, byte(apicodec.TagElement)), order.encoded)
 	}
 	if batch.pendingCount = len(batch.orders); batch.pendingCount == 0 {
 		return
@@ -121,9 +122,9 @@ func (s *orderStream) addBatch(batch *sentBatch) error {
 
 func (s *orderStream) receiveResults() {
 	var orders []*pendingOrder
+	var response apicodec.PlacementResults
 	for responseCount := 0; ; responseCount++ {
-		response, err := s.stream.Recv()
-		if err != nil {
+		if err := s.stream.RecvMsg(&response); err != nil {
 			s.close(err, responseCount)
 			return
 		}
@@ -243,18 +244,4 @@ func (s *orderStream) close(cause error, responseCount int) {
 			s.client.retryOrder(order, cause)
 		}
 	}
-}
-
-// encodedMessage is a PlaceOrdersRequest in wire format. Its methods make jorvikv1.Codec copy it.
-type encodedMessage []byte
-
-func (m encodedMessage) appendOrder(encodedOrder []byte) encodedMessage {
-	const ordersFieldNumber = 1
-	return protowire.AppendBytes(protowire.AppendTag(m, ordersFieldNumber, protowire.BytesType), encodedOrder)
-}
-
-func (m encodedMessage) SizeVT() int { return len(m) }
-
-func (m encodedMessage) MarshalToSizedBufferVT(buffer []byte) (int, error) {
-	return copy(buffer, m), nil
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -60,6 +61,19 @@ type pendingOrder struct {
 	// ambiguousSendCount counts the sends that were not refused, and so may take effect.
 	ambiguousSendCount atomic.Int32
 	isCancelled        atomic.Bool
+
+	// inlineEncoding holds a usual order, which then takes one allocation.
+	inlineEncoding [160]byte
+}
+
+func (o *pendingOrder) encodeRequest(request *jorvikv1.PlaceOrderRequest) error {
+	size := request.SizeVT()
+	if size > maxOrderBytes {
+		return status.Errorf(codes.InvalidArgument, "the order is %d bytes, and the limit is %d", size, maxOrderBytes)
+	}
+	o.encoded = slices.Grow(o.inlineEncoding[:0], size)[:size]
+	_, err := request.MarshalToSizedBufferVT(o.encoded)
+	return err
 }
 
 // beginSend records a send, or returns false if the caller has cancelled the order. It increments
@@ -89,15 +103,11 @@ func (c *Client) startOrder(order *pendingOrder, request *jorvikv1.PlaceOrderReq
 		c.refuseOrder(order, errTooManyOrders)
 		return
 	}
-	encoded, err := request.MarshalVT()
-	if err == nil && len(encoded) > maxOrderBytes {
-		err = status.Errorf(codes.InvalidArgument, "the order is %d bytes, and the limit is %d", len(encoded), maxOrderBytes)
-	}
+	err := order.encodeRequest(request)
 	if err != nil {
 		c.refuseOrder(order, err)
 		return
 	}
-	order.encoded = encoded
 	order.deadline = time.Now().Add(c.config.Timeout)
 	if !c.dispatchOrder(order) {
 		c.refuseOrder(order, ErrClosed)

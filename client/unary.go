@@ -32,7 +32,7 @@ type writeCall struct {
 }
 
 func (r retryingConnection) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
-	call := unaryCall{method: method, request: request.(proto.Message), response: response.(proto.Message)}
+	call := unaryCall{method: method, request: request.(proto.Message), response: response.(resettable)}
 	err := r.client.runCall(ctx, &call)
 	for _, option := range options {
 		if write, isWrite := option.(writeCall); isWrite && call.isAmbiguous {
@@ -72,10 +72,11 @@ func isFinalAnswer(code codes.Code) bool {
 }
 
 type unaryCall struct {
-	method            string
-	request, response proto.Message
-	sendCount         int
-	isAmbiguous       bool // A send was neither refused nor answered, and so may take effect.
+	method      string
+	request     proto.Message
+	response    resettable
+	sendCount   int
+	isAmbiguous bool // A send was neither refused nor answered, and so may take effect.
 }
 
 func (c *Client) runCall(ctx context.Context, call *unaryCall) error {
@@ -116,7 +117,7 @@ func (g *gateway) sendCall(ctx context.Context, call *unaryCall) error {
 	g.requestCount.Add(1)
 	defer g.requestCount.Add(-1)
 
-	proto.Reset(call.response) // The codec merges into it.
+	call.response.Reset() // The codec merges into it.
 	var remote peer.Peer
 	err := g.connection.Invoke(ctx, call.method, call.request, call.response, grpc.Peer(&remote))
 	if err == nil {
@@ -133,3 +134,6 @@ func (g *gateway) sendCall(ctx context.Context, call *unaryCall) error {
 	}
 	return err
 }
+
+// resettable is a response that jorvikv1.Codec can decode.
+type resettable interface{ Reset() }

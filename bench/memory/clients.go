@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/serving/apicodec"
 	"github.com/jorvik-market/jorvik/internal/tools/localcluster"
 )
 
@@ -23,13 +24,7 @@ type load struct {
 	Servers []localcluster.Process
 }
 
-// encodedMessage spares the generator the encoding of each copy. jorvikv1.Codec calls its methods.
-type encodedMessage []byte
-
-func (m encodedMessage) SizeVT() int                                     { return len(m) }
-func (m encodedMessage) MarshalToSizedBufferVT(data []byte) (int, error) { return copy(data, m), nil }
-
-func encodeMessage(message proto.Message) encodedMessage {
+func encodeMessage(message proto.Message) apicodec.Encoded {
 	data, err := proto.Marshal(message)
 	if err != nil {
 		panic(err)
@@ -38,7 +33,7 @@ func encodeMessage(message proto.Message) encodedMessage {
 }
 
 // newBatch returns a function that builds a message of new orders.
-func newBatch(orderCount, lineCount int) func() encodedMessage {
+func newBatch(orderCount, lineCount int) func() apicodec.Encoded {
 	batch := new(jorvikv1.PlaceOrdersRequest)
 	const placeholder = "order-ID-placeholder"
 	for range orderCount {
@@ -47,15 +42,15 @@ func newBatch(orderCount, lineCount int) func() encodedMessage {
 		batch.Orders = append(batch.Orders, order)
 	}
 	template := encodeMessage(batch)
-	return func() encodedMessage {
+	return func() apicodec.Encoded {
 		return bytes.ReplaceAll(template, []byte(placeholder), fmt.Appendf(nil, "%020d", time.Now().UnixNano()))
 	}
 }
 
 // newPacedBatch is newBatch for ten messages a second.
-func newPacedBatch(orderCount, lineCount int) func() encodedMessage {
+func newPacedBatch(orderCount, lineCount int) func() apicodec.Encoded {
 	buildMessage := newBatch(orderCount, lineCount)
-	return func() encodedMessage {
+	return func() apicodec.Encoded {
 		time.Sleep(100 * time.Millisecond)
 		return buildMessage()
 	}
@@ -88,7 +83,7 @@ func sendUnreadCall(ctx context.Context, connection *grpc.ClientConn, method str
 	}
 }
 
-func (l load) runStreams(connectionCount, streamCount int, buildMessage func() encodedMessage, readsResults bool) {
+func (l load) runStreams(connectionCount, streamCount int, buildMessage func() apicodec.Encoded, readsResults bool) {
 	l.runGRPCClients(connectionCount, streamCount, func(connection *grpc.ClientConn) {
 		ctx, cancel := context.WithCancel(l.ctx)
 		defer cancel()

@@ -13,6 +13,7 @@ import (
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/serving/apicodec"
 )
 
 // shapes start a load that ends with l.ctx. A client that is refused or disconnected starts again.
@@ -40,7 +41,7 @@ var shapes = map[string]func(l load){
 	"empty-orders": func(l load) {
 		order := &jorvikv1.PlaceOrderRequest{Lines: slices.Repeat([]*jorvikv1.OrderLine{{}}, jorvikv1.MaxLineCount)}
 		message := encodeMessage(&jorvikv1.PlaceOrdersRequest{Orders: slices.Repeat([]*jorvikv1.PlaceOrderRequest{order}, rowCount)})
-		l.runStreams(1000, 4000, func() encodedMessage { return message }, false)
+		l.runStreams(1000, 4000, func() apicodec.Encoded { return message }, false)
 	},
 	// The same large order is read 10,000 times, so a request of 60 KB has a reply of 100 MB.
 	"amplified-reads": func(l load) {
@@ -116,7 +117,7 @@ var shapes = map[string]func(l load){
 	// Each order of 30 bytes repeats the ID of a stored order of 10 KB.
 	"reused-cart-ids": func(l load) {
 		stored, reused := new(jorvikv1.PlaceOrdersRequest), new(jorvikv1.PlaceOrdersRequest)
-		var messages []encodedMessage
+		var messages []apicodec.Encoded
 		for index := range rowCount {
 			cart := newOrder(jorvikv1.MaxLineCount)
 			if stored.Orders = append(stored.Orders, cart); index%100 == 99 {
@@ -126,7 +127,7 @@ var shapes = map[string]func(l load){
 		}
 		var sentCount atomic.Int64
 		messages = append(messages, encodeMessage(reused))
-		l.runStreams(8, 8, func() encodedMessage {
+		l.runStreams(8, 8, func() apicodec.Encoded {
 			time.Sleep(200 * time.Millisecond)
 			return messages[min(int(sentCount.Add(1)), len(messages))-1]
 		}, true)

@@ -62,10 +62,6 @@ func clearMessage[Message any](message *Message) *Message {
 	return message
 }
 
-func resetPlaceOrderResult(result *jorvikv1.PlaceOrderResult) {
-	*result = jorvikv1.PlaceOrderResult{Outcome: clearMessage(result.Outcome)}
-}
-
 func resetOrder(order *jorvikv1.Order) {
 	*order = jorvikv1.Order{Lines: order.Lines[:0], PlacedAt: clearMessage(order.PlacedAt), ExpiresAt: clearMessage(order.ExpiresAt)}
 }

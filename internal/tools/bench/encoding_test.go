@@ -37,17 +37,17 @@ func TestOrderIDsAreStable(t *testing.T) {
 }
 
 func TestReusedListKeepsNothingOfThePreviousResponse(t *testing.T) {
-	var actual jorvikv1.PlaceOrdersResponse
-	list := reusedList[jorvikv1.PlaceOrderResult, *jorvikv1.PlaceOrderResult]{reset: resetPlaceOrderResult, others: &actual}
-	for _, expected := range []*jorvikv1.PlaceOrdersResponse{
-		{Results: []*jorvikv1.PlaceOrderResult{{OrderId: "a", Sequence: 1, Outcome: &jorvikv1.Outcome{CommitTs: 7}}, {ErrorCode: 8}}},
-		{Results: []*jorvikv1.PlaceOrderResult{{OrderId: "b", Outcome: &jorvikv1.Outcome{ItemId: "c"}}}, Draining: true},
+	var actual jorvikv1.WatchOrdersResponse
+	list := reusedList[jorvikv1.Order, *jorvikv1.Order]{reset: resetOrder, others: &actual}
+	for _, expected := range []*jorvikv1.WatchOrdersResponse{
+		{Orders: []*jorvikv1.Order{{OrderId: "a", Amount: 1, Lines: []*jorvikv1.OrderLine{{Quantity: 7}}}, {CommitTs: 8}}},
+		{Orders: []*jorvikv1.Order{{OrderId: "b", Lines: []*jorvikv1.OrderLine{{ItemId: "c"}}}}, ResolvedTs: 9},
 	} {
 		encoded, err := proto.Marshal(expected)
 		require.NoError(t, err)
 		require.Error(t, list.UnmarshalVT(encoded[:len(encoded)-1]))
 		require.NoError(t, list.UnmarshalVT(encoded))
-		actual.Results = list.elements
+		actual.Orders = list.elements
 		assert.True(t, proto.Equal(expected, &actual), "actual {%v}, expected {%v}", &actual, expected)
 	}
 }

@@ -71,10 +71,7 @@ type generator struct {
 	initialStock int64
 	saleID       string
 	itemIDs      []string
-	cumulative   []float64 // cumulative[i] is the probability of an item at or below i.
-	// guide[k] is the first item whose cumulative probability reaches k/len(guide). A scan from there
-	// takes one step on average; a binary search took a tenth of the generator's CPU time.
-	guide []int32
+	popularity   aliasTable
 }
 
 func newGenerator(config Config) *generator {
@@ -91,20 +88,12 @@ func newGenerator(config Config) *generator {
 	if g.FirstOrder > 0 {
 		g.saleID += "-" + strconv.FormatInt(g.FirstOrder, 36)
 	}
-	var total float64
+	weights := make([]float64, g.Spec.Items)
 	for item := range g.Spec.Items {
 		g.itemIDs = append(g.itemIDs, g.saleID+"-item-"+strconv.Itoa(item))
-		total += math.Pow(float64(item+1), -g.Spec.ZipfExponent)
-		g.cumulative = append(g.cumulative, total)
+		weights[item] = math.Pow(float64(item+1), -g.Spec.ZipfExponent)
 	}
-	for item := range g.cumulative {
-		g.cumulative[item] /= total
-	}
-	g.guide = make([]int32, g.Spec.Items)
-	for slot := range g.guide {
-		item, _ := slices.BinarySearch(g.cumulative, float64(slot)/float64(len(g.guide)))
-		g.guide[slot] = int32(item)
-	}
+	g.popularity = newAliasTable(weights)
 	return g.selectWorker(config.WorkerIndex)
 }
 
@@ -145,7 +134,8 @@ func (g *generator) generate(index int64, o *order) {
 	original := g.getOriginal(index)
 	source := random(mixBits(g.Seed) ^ mixBits(uint64(g.FirstOrder+g.toGlobal(original))+1))
 	due, phase := g.schedule.locate(g.toGlobal(original))
-	*o = order{index: index, original: original, due: due, coupon: original, holdTimeoutMs: g.Spec.getHoldTimeoutMs(due), lines: o.lines[:0]}
+	o.index, o.original, o.due, o.coupon = index, original, due, original
+	o.holdTimeoutMs, o.lines = g.Spec.getHoldTimeoutMs(due), o.lines[:0]
 	if original != index {
 		o.due = g.getDue(index)
 	}
@@ -189,12 +179,7 @@ func (o *order) hasItem(item int) bool {
 
 func (g *generator) pickItem(source *random, due time.Duration, phase *scheduledPhase) int {
 	if source.nextFraction() >= phase.HotFraction {
-		fraction := source.nextFraction()
-		item := int(g.guide[int(fraction*float64(len(g.guide)))])
-		for g.cumulative[item] < fraction {
-			item++
-		}
-		return item
+		return g.popularity.drawIndex(source)
 	}
 	if g.Spec.HotItemSeconds == 0 {
 		return 0

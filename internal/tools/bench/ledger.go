@@ -10,6 +10,7 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/prefetch"
 )
 
 const maxReportedViolations = 100
@@ -98,6 +99,14 @@ func (l *ledger) recordSend(senderNumber int64, o *order) {
 func (l *ledger) recordResend(o *order) {
 	for _, line := range o.lines {
 		l.items[line.item].resent.Add(line.quantity)
+	}
+}
+
+// prefetchItems starts loading the totals that the answer to o will change.
+func (l *ledger) prefetchItems(o *order) {
+	const totalsSize = 64
+	for _, line := range o.lines {
+		prefetch.Prefix(&l.items[line.item], totalsSize)
 	}
 }
 

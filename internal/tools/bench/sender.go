@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/base/prefetch"
 	"github.com/jorvik-market/jorvik/internal/tools/gatewaypool"
 )
 
@@ -47,9 +49,10 @@ type sender struct {
 	firstOutcomes    map[int32]*jorvikv1.Outcome        // Of duplicated orders, until the second outcome arrives.
 	latest           committedOrder
 	held             []committedOrder // A stack of recent orders to capture or cancel.
-	scratch          order
-	samples          []sample
-	newPayments      []payment
+	// group holds the orders of up to prefetch.GroupSize sends or replies.
+	group       [prefetch.GroupSize]order
+	samples     []sample
+	newPayments []payment
 }
 
 func (s *sender) getStatus(index int64) *orderStatus { return &s.statuses[index/int64(len(s.senders))] }
@@ -102,18 +105,19 @@ func (s *sender) markSent(sends []send) {
 	for index := range sends {
 		sent := &sends[index]
 		*s.getStatus(int64(sent.index)) = statusUnknown
-		s.generate(int64(sent.index), &s.scratch)
+		o := &s.group[0]
+		s.generate(int64(sent.index), o)
 		isFirst := true
 		if s.copies != nil {
-			sent.floorTS, isFirst = s.copies.recordSend(s.scratch.original, sent.floorTS)
+			sent.floorTS, isFirst = s.copies.recordSend(o.original, sent.floorTS)
 		}
 		if isFirst {
-			s.ledger.recordSend(s.number, &s.scratch)
+			s.ledger.recordSend(s.number, o)
 		} else {
-			s.ledger.recordResend(&s.scratch)
+			s.ledger.recordResend(o)
 		}
-		if s.scratch.duplicated {
-			s.ledger.recordResend(&s.scratch)
+		if o.duplicated {
+			s.ledger.recordResend(o)
 			duplicate := *sent
 			duplicate.isDuplicate = true
 			s.enqueueRetry(duplicate, 0)
@@ -180,18 +184,13 @@ func (s *sender) handleReplies(replies []reply) {
 	defer s.mutex.Unlock()
 	s.outstandingCount -= len(replies)
 	s.samples = s.samples[:0]
-	for index := range replies {
-		r := &replies[index]
-		s.generate(int64(r.index), &s.scratch)
-		if r.code != codes.OK {
-			s.handleError(r, now)
-			continue
+	for group := range slices.Chunk(replies, len(s.group)) {
+		for index := range group {
+			s.generate(int64(group[index].index), &s.group[index])
+			s.ledger.prefetchItems(&s.group[index])
 		}
-		if s.scratch.duplicated {
-			s.compareDuplicate(r)
-		}
-		if !r.isDuplicate {
-			s.handleOutcome(r, now)
+		for index := range group {
+			s.handleReply(&group[index], &s.group[index], now)
 		}
 	}
 	s.recorder.recordOrders(s.samples, now)
@@ -202,8 +201,20 @@ func (s *sender) handleReplies(replies []reply) {
 	}
 }
 
-func (s *sender) handleOutcome(r *reply, now time.Duration) {
-	o := &s.scratch
+func (s *sender) handleReply(r *reply, o *order, now time.Duration) {
+	if r.code != codes.OK {
+		s.handleError(r, o, now)
+		return
+	}
+	if o.duplicated {
+		s.compareDuplicate(r)
+	}
+	if !r.isDuplicate {
+		s.handleOutcome(r, o, now)
+	}
+}
+
+func (s *sender) handleOutcome(r *reply, o *order, now time.Duration) {
 	var earlier *jorvikv1.Outcome
 	if s.copies != nil {
 		earlier = s.copies.recordOutcome(o.original, r.outcome)
@@ -230,7 +241,7 @@ func (s *sender) handleOutcome(r *reply, now time.Duration) {
 	}
 }
 
-func (s *sender) handleError(r *reply, now time.Duration) {
+func (s *sender) handleError(r *reply, o *order, now time.Duration) {
 	isTransient := gatewaypool.IsTransient(r.code)
 	if !isTransient {
 		s.violations.add("order %s: unexpected error %s: %s", s.getOrderID(int64(r.index)), r.code, r.message)
@@ -243,7 +254,7 @@ func (s *sender) handleError(r *reply, now time.Duration) {
 		s.recorder.recordError(r.code.String(), r.message)
 		if r.code != codes.ResourceExhausted {
 			*status |= flagUnknown
-		} else if *status |= flagRefused; !s.Spec.RetryRefused && !s.scratch.duplicated {
+		} else if *status |= flagRefused; !s.Spec.RetryRefused && !o.duplicated {
 			// The duplicate of a refused order may commit, so only other refusals are final.
 			status.setResult(statusRefused)
 			return
@@ -251,7 +262,7 @@ func (s *sender) handleError(r *reply, now time.Duration) {
 	}
 	if isTransient {
 		if r.code != codes.ResourceExhausted { // A refused send has left no lock.
-			s.ledger.recordResend(&s.scratch)
+			s.ledger.recordResend(o)
 		}
 		r.retryCount = min(r.retryCount+1, retryLevelCount)
 		s.enqueueRetry(r.send, now+retryInterval<<(r.retryCount-1))

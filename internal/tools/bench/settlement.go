@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/serving/apicodec"
 	"github.com/jorvik-market/jorvik/internal/tools/gatewaypool"
 )
 
@@ -116,16 +117,16 @@ func (r *run) sendSettlementsAsync(kind settlement, calls []call) {
 
 func (r *run) sendSettlementBatch(ctx context.Context, gateway *gatewaypool.Gateway, kind settlement, calls []call) {
 	orderIDs := buildStrings(len(calls), func(buffer []byte, index int) []byte { return r.appendOrderID(buffer, calls[index].order.index) })
-	var response interface {
-		GetResults() []*jorvikv1.BatchResult
-	}
+	var results apicodec.BatchResults
 	var err error
 	if kind == settlementCapture {
-		response, err = gateway.BatchCaptureOrders(ctx, &jorvikv1.BatchCaptureOrdersRequest{OrderIds: orderIDs, IncludeOrders: true})
+		request := &jorvikv1.BatchCaptureOrdersRequest{OrderIds: orderIDs, IncludeOrders: true}
+		err = gateway.Invoke(ctx, jorvikv1.OrderService_BatchCaptureOrders_FullMethodName, request, &results)
 	} else {
-		response, err = gateway.BatchCancelOrders(ctx, &jorvikv1.BatchCancelOrdersRequest{OrderIds: orderIDs, IncludeOrders: true})
+		request := &jorvikv1.BatchCancelOrdersRequest{OrderIds: orderIDs, IncludeOrders: true}
+		err = gateway.Invoke(ctx, jorvikv1.OrderService_BatchCancelOrders_FullMethodName, request, &results)
 	}
-	results, now := response.GetResults(), r.getElapsed()
+	now := r.getElapsed()
 	if err == nil && len(results) != len(calls) {
 		err = fmt.Errorf("a batch of %d orders has %d results", len(calls), len(results))
 	}

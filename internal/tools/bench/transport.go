@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/serving/apicodec"
 	"github.com/jorvik-market/jorvik/internal/tools/gatewaypool"
 )
 
@@ -47,7 +48,7 @@ type streamTransport struct {
 	sender       *sender
 	gatewayIndex int
 	stream       *orderStream
-	request      encodedMessage
+	request      apicodec.Encoded
 	order        order
 }
 
@@ -129,10 +130,9 @@ func (s *orderStream) register(sends []send) bool {
 func (s *orderStream) receive() {
 	defer s.cancel()
 	var replies []reply
-	var response jorvikv1.PlaceOrdersResponse
-	results := reusedList[jorvikv1.PlaceOrderResult, *jorvikv1.PlaceOrderResult]{reset: resetPlaceOrderResult, others: &response}
+	response := apicodec.PlacementResults{ReusesOutcomes: true}
 	for {
-		if err := s.client.RecvMsg(&results); err != nil {
+		if err := s.client.RecvMsg(&response); err != nil {
 			// Whatever closed the stream, the outcome of its unanswered orders is unknown.
 			s.sender.failSends(s.takeUnanswered(), status.Error(codes.Unavailable, err.Error()))
 			return
@@ -140,7 +140,7 @@ func (s *orderStream) receive() {
 		if response.Draining {
 			s.isDraining.Store(true)
 		}
-		replies = s.matchResults(results.elements, replies[:0])
+		replies = s.matchResults(response.Results, replies[:0])
 		s.sender.handleReplies(replies)
 	}
 }

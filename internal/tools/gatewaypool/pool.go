@@ -37,6 +37,11 @@ type Gateway struct {
 	resolver   *nameResolver
 }
 
+// Invoke makes a unary call whose response may be any type that jorvikv1.Codec decodes.
+func (g *Gateway) Invoke(ctx context.Context, method string, request, response any) error {
+	return g.connection.Invoke(ctx, method, request, response)
+}
+
 // Pool is a set of connections that are used in rotation. Their calls stay with one cluster.
 type Pool struct {
 	all  []*Gateway

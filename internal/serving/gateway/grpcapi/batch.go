@@ -4,10 +4,9 @@ import (
 	"time"
 	"unsafe"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/serving/apicodec"
 	"github.com/jorvik-market/jorvik/internal/serving/gateway/budget"
 )
 
@@ -46,13 +45,7 @@ func (b *orderBatch) FinishPlacement(index int, orderID string, outcome order.Ou
 
 // countOrders counts the orders of a PlaceOrdersRequest, up to one more than the limit.
 func countOrders(message []byte) (orderCount int, err error) {
-	fields := fieldReader{data: message, end: len(message)}
-	for orderCount <= jorvikv1.MaxBatchSize && fields.next() {
-		if fields.tag == tagBatchOrder {
-			orderCount++
-		}
-	}
-	return orderCount, fields.err
+	return apicodec.CountFields(message, apicodec.TagElement, jorvikv1.MaxBatchSize)
 }
 
 // batchExtent describes a prefix of an encoded PlaceOrdersRequest.
@@ -64,57 +57,36 @@ type batchExtent struct {
 // measureBatch returns the longest prefix of message that costs at most maxCost, and has at least one order if there is
 // any. It checks the encoding of those orders, and fills their spans. countOrders has found len(spans) orders in message.
 func measureBatch(message []byte, maxCost int64, spans []orderSpan) (extent batchExtent, err error) {
-	var fields, order, line fieldReader
-	for fields.open(message, 0, len(message)); fields.next(); {
-		if fields.tag != tagBatchOrder {
+	var fields, order, line apicodec.FieldReader
+	for fields.Open(message, 0, len(message)); fields.Next(); {
+		if fields.Tag != apicodec.TagElement {
 			continue
 		}
-		span, lineCount := orderSpan{start: int32(fields.valueStart), end: int32(fields.offset)}, 0
-		for order.openField(&fields); order.next(); {
+		span, lineCount := orderSpan{start: int32(fields.ValueStart), end: int32(fields.Offset)}, 0
+		for order.OpenField(&fields); order.Next(); {
 			switch {
-			case order.tag == tagOrderID:
-				span.idStart, span.idEnd = int32(order.valueStart), int32(order.offset)
-			case order.tag == tagLine && lineCount <= jorvikv1.MaxLineCount:
+			case order.Tag == apicodec.TagOrderID:
+				span.idStart, span.idEnd = int32(order.ValueStart), int32(order.Offset)
+			case order.Tag == apicodec.TagLine && lineCount <= jorvikv1.MaxLineCount:
 				lineCount++
-				line.openField(&order)
-				if err := line.skipFields(); err != nil {
+				line.OpenField(&order)
+				if err := line.SkipFields(); err != nil {
 					return extent, err
 				}
 			}
 		}
-		if order.err != nil {
-			return extent, order.err
+		if order.Err != nil {
+			return extent, order.Err
 		}
-		cost := extent.cost + int64(budget.OrderCost+budget.LineCost*lineCount+budget.RequestByteCost*(fields.offset-extent.size))
+		cost := extent.cost + int64(budget.OrderCost+budget.LineCost*lineCount+budget.RequestByteCost*(fields.Offset-extent.size))
 		if cost > maxCost && extent.orderCount > 0 {
 			break
 		}
 		spans[extent.orderCount] = span
-		extent = batchExtent{size: fields.offset, orderCount: extent.orderCount + 1, cost: cost}
+		extent = batchExtent{size: fields.Offset, orderCount: extent.orderCount + 1, cost: cost}
 	}
 	return extent, nil
 }
-
-// The protobuf tags of PlaceOrdersRequest, PlaceOrderRequest and OrderLine.
-const (
-	varintType = uint64(protowire.VarintType)
-	bytesType  = uint64(protowire.BytesType)
-
-	tagBatchOrder = 1<<3 | bytesType
-
-	tagOrderID     = 1<<3 | bytesType
-	tagShopperID   = 2<<3 | bytesType
-	tagLine        = 3<<3 | bytesType
-	tagCouponCode  = 4<<3 | bytesType
-	tagAmount      = 5<<3 | varintType
-	tagSaleID      = 6<<3 | bytesType
-	tagHoldTimeout = 7<<3 | varintType
-	tagIsFree      = 8<<3 | varintType
-
-	tagItemID          = 1<<3 | bytesType
-	tagQuantity        = 2<<3 | varintType
-	tagPerShopperLimit = 3<<3 | varintType
-)
 
 // GetRequest implements order.PlacementBatch without an allocation, where the generated decoder makes seven.
 // Of an order with too many lines it keeps one line more than validation accepts.
@@ -122,51 +94,35 @@ func (b *orderBatch) GetRequest(index int, buffer *order.RequestBuffer) *jorvikv
 	request, lineCount := &buffer.Request, 0
 	request.OrderId, request.ShopperId, request.CouponCode, request.SaleId = "", "", "", ""
 	request.Amount, request.HoldTimeoutMs, request.IsFree = 0, 0, false
-	data := unsafe.Slice(unsafe.StringData(b.text), len(b.text)) // A fieldReader does not write.
-	var fields fieldReader
-	for fields.open(data, int(b.spans[index].start), int(b.spans[index].end)); fields.next(); {
-		switch fields.tag {
-		case tagOrderID:
-			request.OrderId = fields.getString(b.text)
-		case tagShopperID:
-			request.ShopperId = fields.getString(b.text)
-		case tagCouponCode:
-			request.CouponCode = fields.getString(b.text)
-		case tagSaleID:
-			request.SaleId = fields.getString(b.text)
-		case tagAmount:
-			request.Amount = int64(fields.varint)
-		case tagHoldTimeout:
-			request.HoldTimeoutMs = uint32(fields.varint)
-		case tagIsFree:
-			request.IsFree = fields.varint != 0
-		case tagLine:
+	data := unsafe.Slice(unsafe.StringData(b.text), len(b.text)) // An apicodec.FieldReader does not write.
+	var fields apicodec.FieldReader
+	for fields.Open(data, int(b.spans[index].start), int(b.spans[index].end)); fields.Next(); {
+		switch fields.Tag {
+		case apicodec.TagOrderID:
+			request.OrderId = fields.GetString(b.text)
+		case apicodec.TagShopperID:
+			request.ShopperId = fields.GetString(b.text)
+		case apicodec.TagCouponCode:
+			request.CouponCode = fields.GetString(b.text)
+		case apicodec.TagSaleID:
+			request.SaleId = fields.GetString(b.text)
+		case apicodec.TagAmount:
+			request.Amount = int64(fields.Varint)
+		case apicodec.TagHoldTimeout:
+			request.HoldTimeoutMs = uint32(fields.Varint)
+		case apicodec.TagIsFree:
+			request.IsFree = fields.Varint != 0
+		case apicodec.TagLine:
 			if lineCount > jorvikv1.MaxLineCount {
 				continue
 			}
 			if lineCount == len(buffer.Lines) {
 				buffer.Lines = append(buffer.Lines, new(jorvikv1.OrderLine))
 			}
-			b.decodeLine(&fields, buffer.Lines[lineCount])
+			apicodec.DecodeLine(&fields, b.text, buffer.Lines[lineCount])
 			lineCount++
 		}
 	}
 	request.Lines = buffer.Lines[:lineCount]
 	return request
-}
-
-// decodeLine decodes the current field of order.
-func (b *orderBatch) decodeLine(order *fieldReader, line *jorvikv1.OrderLine) {
-	line.ItemId, line.Quantity, line.PerShopperLimit = "", 0, 0
-	var fields fieldReader
-	for fields.openField(order); fields.next(); {
-		switch fields.tag {
-		case tagItemID:
-			line.ItemId = fields.getString(b.text)
-		case tagQuantity:
-			line.Quantity = int64(fields.varint)
-		case tagPerShopperLimit:
-			line.PerShopperLimit = int64(fields.varint)
-		}
-	}
 }

@@ -18,6 +18,7 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/network/security"
+	"github.com/jorvik-market/jorvik/internal/serving/apicodec"
 	"github.com/jorvik-market/jorvik/internal/serving/gateway/admission"
 	"github.com/jorvik-market/jorvik/internal/serving/gateway/budget"
 )
@@ -217,6 +218,13 @@ func (c *call) RecvMsg(request any) error {
 		return err
 	}
 	return convertDecodingError(jorvikv1.Codec{}.Unmarshal(mem.BufferSlice{message}, request))
+}
+
+// countProtobufFields counts the top-level fields, where every repeated field of a unary
+// request is. It stops above budget.MaxFieldCount, and leaves malformed data to the decoder.
+func countProtobufFields(data []byte) int {
+	fieldCount, _ := apicodec.CountFields(data, 0, budget.MaxFieldCount)
+	return fieldCount
 }
 
 func convertDecodingError(err error) error {

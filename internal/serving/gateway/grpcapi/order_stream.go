@@ -19,6 +19,7 @@ import (
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/network/security"
 	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/serving/apicodec"
 	"github.com/jorvik-market/jorvik/internal/serving/gateway/admission"
 	"github.com/jorvik-market/jorvik/internal/serving/gateway/budget"
 	"github.com/jorvik-market/jorvik/internal/serving/gateway/traffic"
@@ -311,7 +312,7 @@ func (s *orderStream) sendResults() error {
 			start := 0
 			for chunk := range slices.Chunk(queue.results, maxResultCount) {
 				end := int(chunk[len(chunk)-1].end)
-				sendResponse(encodedMessage(queue.encoded[start:end]))
+				sendResponse(apicodec.Encoded(queue.encoded[start:end]))
 				s.releaseResults(chunk)
 				start = end
 			}
