@@ -25,8 +25,10 @@ func IsValidKey(key []byte) bool { return len(key) >= keyspace.PrefixSize && len
 // The value of a delta is delta:varint [(bound ^ default_bound):varint [dependent_value]].
 type EncodedMutation []byte
 
+// MutationHeaderSize is the size of the fields before the key.
+const MutationHeaderSize = 8
+
 const (
-	mutationHeaderSize = 8
 	mutationKindMask   = 0x0f
 	mutationMayExhaust = 0x10
 	mutationIsAwaited  = 0x20
@@ -54,14 +56,14 @@ func (m *Mutation) AppendEncoded(buffer, primary []byte) []byte {
 		buffer = append(wire.AppendVarint(buffer, m.Bound^getDefaultBound(m.Delta)), m.Value[:min(len(m.Value), MaxValueSize+1)]...)
 	}
 	kind := byte(m.Kind) | encodeFlag(mutationMayExhaust, m.MayExhaust) | encodeFlag(mutationIsAwaited, m.IsAwaited)
-	valueSize := len(buffer) - start - mutationHeaderSize - len(key)
+	valueSize := len(buffer) - start - MutationHeaderSize - len(key)
 	binary.LittleEndian.PutUint64(buffer[start:], packMutationHeader(kind, len(key), valueSize, len(primary)))
 	return append(buffer, primary...)
 }
 
 // ReadMutation returns the next EncodedMutation in reader, whose input it aliases, or nil if that is truncated.
 func ReadMutation(reader *wire.Reader) EncodedMutation {
-	header := reader.Peek(mutationHeaderSize)
+	header := reader.Peek(MutationHeaderSize)
 	if header == nil {
 		return nil
 	}
@@ -71,9 +73,15 @@ func ReadMutation(reader *wire.Reader) EncodedMutation {
 
 func (e EncodedMutation) getFieldEnds() (keyEnd, valueEnd, primaryEnd int) {
 	header := binary.LittleEndian.Uint64(e)
-	keyEnd = mutationHeaderSize + int(uint16(header>>32))
+	keyEnd = MutationHeaderSize + int(uint16(header>>32))
 	valueEnd = keyEnd + int(uint32(header)>>8)
 	return keyEnd, valueEnd, valueEnd + int(header>>48)
+}
+
+// GetFieldSizes reads only the header.
+func (e EncodedMutation) GetFieldSizes() (keySize, valueSize, primarySize int) {
+	keyEnd, valueEnd, primaryEnd := e.getFieldEnds()
+	return keyEnd - MutationHeaderSize, valueEnd - keyEnd, primaryEnd - valueEnd
 }
 
 // GetKind returns Mutation.Kind.
@@ -88,7 +96,7 @@ func (e EncodedMutation) IsAwaited() bool { return e[0]&mutationIsAwaited != 0 }
 // GetKey returns Mutation.Key.
 func (e EncodedMutation) GetKey() []byte {
 	keyEnd, _, _ := e.getFieldEnds()
-	return e[mutationHeaderSize:keyEnd:keyEnd]
+	return e[MutationHeaderSize:keyEnd:keyEnd]
 }
 
 // GetValue returns Mutation.Value, for a kind without a Delta.
@@ -99,7 +107,7 @@ func (e EncodedMutation) GetValue() []byte {
 
 // GetValueAfter is GetValue for a caller that knows the sizes, and reads no memory.
 func (e EncodedMutation) GetValueAfter(keySize, valueSize int) []byte {
-	return e[mutationHeaderSize+keySize:][:valueSize:valueSize]
+	return e[MutationHeaderSize+keySize:][:valueSize:valueSize]
 }
 
 // GetPrimary returns the primary key, which is empty if that is the mutation's own.
@@ -125,7 +133,7 @@ func (e EncodedMutation) GetDelta() (delta, bound int64, dependentValue []byte, 
 func (e EncodedMutation) Decode(m *Mutation) (primary []byte, isWellFormed bool) {
 	keyEnd, valueEnd, primaryEnd := e.getFieldEnds()
 	m.Kind, m.MayExhaust, m.IsAwaited = e.GetKind(), e.MayExhaust(), e.IsAwaited()
-	m.Key, primary = e[mutationHeaderSize:keyEnd:keyEnd], e[valueEnd:primaryEnd:primaryEnd]
+	m.Key, primary = e[MutationHeaderSize:keyEnd:keyEnd], e[valueEnd:primaryEnd:primaryEnd]
 	if m.Kind.hasDelta() {
 		m.Delta, m.Bound, m.Value, isWellFormed = e.GetDelta()
 	} else {

@@ -3,7 +3,6 @@ package mvcc
 import (
 	"bytes"
 	"encoding/binary"
-	"slices"
 
 	"github.com/klauspost/compress/s2"
 
@@ -20,26 +19,25 @@ var proposalPrefix = []byte{0, 4}
 // EncodeProposal returns the Raft proposal of an entry, in the memory of buffer. Compression shortens
 // what every replica receives and logs (journal/disk-bandwidth.md).
 func EncodeProposal(buffer, entry []byte) []byte {
-	buffer = slices.Grow(append(buffer[:0], proposalPrefix...), s2.MaxEncodedLen(len(entry)))
-	return buffer[:len(buffer)+len(s2.Encode(buffer[len(buffer):cap(buffer)], entry))]
+	return appendPackedEntry(append(buffer[:0], proposalPrefix...), entry)
 }
 
 // applyProposal takes a proposal of any format.
 func (s *State) applyProposal(proposal []byte) error {
-	compressed, isCurrent := bytes.CutPrefix(proposal, proposalPrefix)
-	entrySize, err := s2.DecodedLen(compressed)
+	packed, isCurrent := bytes.CutPrefix(proposal, proposalPrefix)
+	if !isCurrent {
+		entry, err := s2.Decode(nil, proposal)
+		if err != nil {
+			return err
+		}
+		return s.applyVersion3(entry)
+	}
+	entry, err := unpackEntry(packed)
 	if err != nil {
 		return err
 	}
-	entry := bufferpool.Get(entrySize)
 	defer bufferpool.Put(entry)
-	if _, err := s2.Decode(entry, compressed); err != nil {
-		return err
-	}
-	if isCurrent {
-		return s.applyEntry(entry)
-	}
-	return s.applyVersion3(entry)
+	return s.applyEntry(entry)
 }
 
 // DeferProposal is for a follower, whose state nothing reads. It applies many proposals together, so that
