@@ -101,6 +101,7 @@ of its day; [docs/](../docs/) describes today's. [bugs/](bugs/) has one report f
 - [The batch path](batch-path.md)
 - [The CPU cost of an order](cache-misses.md)
 - [The waits that are not the protocol's](round-trips.md)
+- [What a round costs, and the oracle's load](cost-of-a-round.md)
 - [What the slowest 1% waits for](tail-latency.md)
 - [Scale](scale.md)
 

@@ -9,7 +9,7 @@ little per message, report a dead peer at once so that elections start, and reco
 
 Length-prefixed frames on TCP. Each peer has a bounded queue and a goroutine that writes all that is
 queued at once. Snapshots have their own connection. Each frame has a CRC-32C, because TCP's checksum
-is weak and a damaged Raft entry would be replicated. Write buffers come from a pool and read buffers
+is weak and a damaged Raft entry would be replicated. Frames come from a pool ([cost-of-a-round.md](cost-of-a-round.md)) and read buffers
 start at 2 KiB, since the metadata leader has a connection from every node and most carry only heartbeats.
 
 ## Cost
@@ -25,7 +25,7 @@ vCPUs with other work on the machine. CPU time of both ends per one-way message,
 
 A lone message costs about 28 times as much as one in a batch. It wakes two goroutines and makes its own
 system calls. Writing from the sender's goroutine would save one wake-up, but puts a system call on a
-Raft loop; it was not tried. Neither was pooling the buffers of received messages, which their handlers keep.
+Raft loop; it was not tried.
 
 ## Reconnecting after a partition
 

@@ -87,6 +87,9 @@ var flowRules = []struct {
 	{"gathering by load", batchingTrace, edit{"base/flow/batching.go", "gatherTimePerRate = 150", "gatherTimePerRate = 0"}},
 	{"gathering by fan-out", "test/sim/TestWideFanOutFlushesLessOften", edit{"base/flow/batching.go", "maxFanOutGatherTime = 150", "maxFanOutGatherTime = 0"}},
 	{"pipeline delay", batchingTrace, edit{"base/flow/batching.go", "pacedCommandRate = 10_000", "pacedCommandRate = 1 << 30"}},
+	{"few rounds at a peak", "test/sim/TestNodesAtTheirPeakStartFewRounds", edit{"base/flow/batching.go", "peakCommandRate = 200_000", "peakCommandRate = 1 << 30"}},
+	{"the oracle's budget", "internal/cluster/tso/TestRequestsStayWithinTheirBudget", edit{"cluster/tso/client.go", "c.requestInterval = decoded.requestInterval", ""}},
+	{"no resend to a slow oracle", "internal/cluster/tso/TestSlowOracleThatAnswersInOrderGetsNoResends", edit{"cluster/tso/client.go", "now-c.lastReplyAt >= resendDelay", "true"}},
 	{"one slow reply delays no flush", "internal/base/flow/TestOneSlowReplyBarelyRaisesTheGatherTime", edit{"base/flow/batching.go", "min(sample, 2*average+time.Millisecond)", "sample"}},
 	{"clients back off", "internal/base/flow/TestRefusedClientsResendLittle", edit{"base/flow/retry.go", "if wasRefused", "if false"}},
 }
