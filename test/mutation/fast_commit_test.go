@@ -23,6 +23,7 @@ const (
 	closedFailureTest     = "internal/kv/shard/TestFailureIsNotLoggedIfARecoveryMayHaveFoundNothing"
 	collectionTest        = "internal/kv/txn/TestCollectionRecoversAnAnsweredOrderBelowItsSafePoint"
 	withdrawalTest        = "internal/kv/shard/TestWithdrawalIsRefusedIfARecoveryMayHaveSeenTheLock"
+	settledReadTest       = "internal/kv/shard/TestSettledReadUsesTheLastSnapshotBeforeTheOldestLock"
 	expiryTest            = "internal/kv/txn/TestBatchExpiresOnlyAfterItsAnsweredOrderHasCommitted"
 
 	// These are in the source, and several edits replace them.
@@ -79,6 +80,8 @@ var fastCommitRules = []weakenedRule{
 	{"S18 a read skips a lock at its timestamp", "internal/kv/shard/TestReadWaitsExactlyForTheFastLocksThatMayCommitInItsSnapshot", []edit{
 		{"kv/shard/read.go", "lock.MinCommitTS > r.StartTS", "lock.MinCommitTS >= r.StartTS"},
 	}},
+	{"S40 a settled read passes a lock of its own snapshot", settledReadTest, []edit{{"kv/shard/settled_read.go", "lastSlot >= slot", "lastSlot > slot"}}},
+	{"S40 a settled read raises no floor", settledReadTest, []edit{{"kv/shard/settled_read.go", "l.evaluator.Floors.ObserveRead(snapshotTS, pushTS)", ""}}},
 	{"S18 a scan raises no floor", "internal/kv/shard/TestReadRaisesTheCommitFloorToItsPushTS", []edit{{"kv/shard/read.go", observeRead, "if r.Op == kv.OpRead { " + observeRead + " }"}}},
 	{"S18 a read without push_ts raises no floor", "internal/kv/shard/TestReadWithoutPushTSMakesOlderAttemptsClassic", []edit{{"kv/mvcc/fast_lock.go", "f.RaiseStartFloor(snapshotTS)", ""}}},
 

@@ -34,7 +34,7 @@ func (l *leader) commitListedLock(lock *mvcc.Lock, commit kv.ListedCommit) {
 		return
 	}
 	if !commit.HasWaited {
-		l.timeout.add(l.now-lock.GrantedAt, l.now)
+		l.addLifetime(lock)
 	}
 	if row := l.evaluator.CommitListed(lock, commit.CommitTS, l.now); row.WaiterCount > 0 {
 		l.markSettled(row)

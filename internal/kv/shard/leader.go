@@ -115,10 +115,11 @@ func (l *leader) handleBatch(from client, commands []byte) {
 		// a quorum attracts no traffic.
 		l.open.replies.getMessage(l, from)
 		l.open.isUrgent = l.open.isUrgent || len(commands) == 0
-		urgentCount := 0
+		urgentCount, afterSlot := 0, l.beginClientBatch(from)
 		for reader := wire.NewReader(commands); reader.Len() > 0; {
 			urgentCount += l.handleGroup(from, &reader)
 		}
+		l.finishClientBatch(afterSlot)
 		l.nodeCommandRate = l.machine.service.countCommands(l.now, urgentCount)
 	})
 }

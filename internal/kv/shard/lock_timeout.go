@@ -74,6 +74,12 @@ func (t *lockTimeout) get(now time.Duration) lockTimeouts {
 	}
 }
 
+// getPercentile99 needs a whole window of samples.
+func (t *lockTimeout) getPercentile99(now time.Duration) (percentile time.Duration, isKnown bool) {
+	t.advanceWindow(now)
+	return max(t.previous.classic/2, t.getPercentile(99)), t.previous.classic > 0
+}
+
 func (t *lockTimeout) advanceWindow(now time.Duration) {
 	switch elapsed := now - t.windowStart; {
 	case elapsed >= lifetimeMemory:

@@ -46,7 +46,9 @@ func (l *leader) startRead(r *request) {
 		l.observeRead(r.StartTS, pushTS)
 	}
 	if lock := l.findBlocker(&started); lock != nil {
-		started.HasWaited = true
+		if started.HasWaited = true; !started.isScanOfOnePosition() {
+			l.trackUntil = l.now + readerMemory
+		}
 		l.blockedReads = append(l.blockedReads, blockedRead{lock.Slot, lock.GrantedAt, l.now, new(started)})
 	} else {
 		l.addToRound(&started)

@@ -16,8 +16,8 @@ const (
 	// A busy leader remembers at least the arrivals of the last second.
 	arrivalSpacing  = 2 * time.Millisecond
 	minArrivalCount = 512
-	// settledReadMemory is how long after an OpReadSettled every stale lock counts as blocking.
-	settledReadMemory = 250 * time.Millisecond
+	// readerMemory is how long after a read a leader expects the next one.
+	readerMemory = 250 * time.Millisecond
 )
 
 var pathSettledBelowLock = coverage.NewPath("settled_read_below_lock")
@@ -28,7 +28,7 @@ type settledReads struct {
 	// arrivals ascend in both fields. Any of them may be forgotten.
 	arrivals      []readArrival
 	lastArrivalAt time.Duration
-	// settleAllUntil is settledReadMemory after the last OpReadSettled.
+	// settleAllUntil is readerMemory after the last OpReadSettled. Until then every stale lock counts as blocking.
 	settleAllUntil time.Duration
 	// listedKeys is scratch space.
 	listedKeys [][]byte
@@ -70,7 +70,7 @@ func (l *leader) startSettledRead(r *request) {
 		l.refuseInvalid(r)
 		return
 	}
-	l.settleAllUntil = l.now + settledReadMemory
+	l.settleAllUntil, l.trackUntil = l.now+readerMemory, l.now+readerMemory
 	l.observeRead(r.StartTS, pushTS)
 	snapshots := make([]keyspace.Timestamp, 0, len(keys))
 	var locks [mvcc.GroupSize]*mvcc.Lock

@@ -32,6 +32,7 @@ var (
 // settlement resolves stale locks through their primaries. That is safe at any
 // time, so its timers decide only how long others wait.
 type settlement struct {
+	overtakenLocks
 	timeout           lockTimeout
 	settlingCount     int
 	reportedLockCount int
@@ -190,7 +191,7 @@ func (l *leader) finishSettlement(settle *request, err error) {
 // which would then raise itself.
 func (l *leader) sampleLifetime(row *mvcc.Row, r *request) {
 	if lock := l.evaluator.FindLock(row, r.StartTS); lock != nil && r.client.address != "" && !r.HasWaited {
-		l.timeout.add(l.now-lock.GrantedAt, l.now)
+		l.addLifetime(lock)
 	}
 }
 

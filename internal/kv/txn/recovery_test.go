@@ -159,3 +159,11 @@ func TestAttemptOfAnExpiredBatchIsAnsweredByItsPrimary(t *testing.T) {
 	s.host.Kill()
 	s.requireCommit(order, takeUnit, redeem)
 }
+
+func TestRecoverySettlesTheKeysThatNoOneWaitsFor(t *testing.T) {
+	s := newScript(t, 4)
+	s.answerWithoutFlip(nil)
+	require.Equal(t, kv.StatusExists, s.inspect("order").Status)
+	s.RunFor(100 * time.Millisecond)
+	require.Zero(t, s.countLocks())
+}
