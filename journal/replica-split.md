@@ -23,4 +23,9 @@ The decisions of S28 were methods of `replica`, on nine of its fields, although 
 
 `TrimmedHistoryIsConsistentOnlyAfterAComparableReportOfItsMembership` moved to `recovery` with the same cases.
 
-**Not split.** The registry, the snapshots and the recovery's executor all change `replica`'s phase and operation queue, which would have to be extracted first.
+## snapshot
+
+The messages, the node's limiter, the sender's window and retransmission, and the receiver's reordering moved to `snapshot`, without I/O. `replica` keeps what touches its
+operation queue: exporting, importing and installing a store. A chunk's two flags, of which at most one was set, became one `Boundary`.
+
+**Not split.** The registry and the recovery's executor both change `replica`'s phase and operation queue, which would have to be extracted first.

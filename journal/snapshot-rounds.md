@@ -41,8 +41,14 @@ Of 700 seeds from 910000, two failed on liveness, and one, 910444, without this 
 - 910028: two corrupt stores, and the survivor's disk fails before the forced membership has a second copy. The shard waits, and the simulated operator does not bring it back.
 - 910488: a voter with an unreadable store skips a split, and another loses its log's end. The child asks for an intact disk or `--accept-loss`, which the operator does not run.
 
+## Progress across transfers
+
+An outage of 10 s ended a transfer, and with it the received files. Now every transfer starts with an empty round, whose acknowledgement lists the files that the
+receiver has kept from the same sender. That costs a round trip and up to 50 ms, and adds no message. A longer timeout would instead have held the sender's log, its files and one of its three slots.
+In `TestInterruptedTransferKeepsItsFiles` less than half of the store is sent after an outage of a minute. Another sender's files are deleted, since they would only take space.
+
 ## Left
 
-- The received files last only for one transfer. A pause of 10 s, a restart or a new leader starts again, and another leader has other files anyway.
+- The received files do not outlast the receiver's restart, and a new leader has other files.
 - A follower that the log passes after the installation gets a whole snapshot again.
 - A merge on the sender replaces files that were sent. After a split, a segment is sent whole, with the other side's cells.

@@ -21,7 +21,7 @@ var healthRules = []weakenedRule{
 	{"standing delay", "internal/network/health/TestBurstsOfWorkRaiseNoSuspicion", []edit{{"network/health/path.go", "slices.Min(p.replyDelays[:])", "slices.Min(p.replyDelays[:1])"}}},
 	{"no successor in backoff", "internal/replication/replica/TestSlowLeaderIsNotReplacedByAServerInBackoff", []edit{{"replication/replica/successor.go", "!successor.IsInBackoff", "true"}}},
 	{"overdue leader", "internal/replication/replica/TestWritesResumeAfterLeaderFailure", []edit{{"replication/peer/sessions.go", " && !s.IsOverdue", ""}}},
-	{"one pre-candidate", "internal/replication/replica/TestPausedLeaderCausesNoSplitVote", []edit{{"replication/replica/pre_vote.go", "2*r.getElectionStagger()}", "0}"}}},
+	{"one pre-candidate", "internal/replication/replica/TestPausedLeaderCausesNoSplitVote", []edit{{"replication/replica/pre_vote.go", " && r.admitPreCandidate(message)", ""}}},
 	{"baseline", controlTrace, []edit{{"network/health/observer.go", "2*baseline+lateMargin", "0*baseline+lateMargin"}}},
 	{"one gateway is no majority", relayTrace, []edit{{"network/health/classifier.go", "gatewayMargin--", ""}}},
 	{"relay for gateways", relayTrace, []edit{{"network/monitor/relay.go", "relay = suspect.Relay", "_ = suspect"}}},
@@ -30,6 +30,7 @@ var healthRules = []weakenedRule{
 	{"leader reaches both", "test/sim/TestServerThatReachesBothEndsOfABrokenLinkLeads", []edit{{"network/health/view.go", "broken.From == address &&", "false &&"}}},
 	{"backoff", "test/sim/TestLeadershipReturnsAfterBackoff", []edit{{"network/health/backoff.go", " || now < p.endsAt }", " }"}}},
 	{"unanswered heartbeats", "test/sim/TestServerThatAcceptsNoConnectionIsNotLive", []edit{{"cluster/meta/session.go", "if !beat.IsUnanswered {", "if true {"}}},
+	{"snapshot keeps its files", "internal/replication/replica/TestInterruptedTransferKeepsItsFiles", []edit{{"replication/replica/snapshot_receive.go", "former.sender.ID == sender.ID", "false"}}},
 	{"snapshot outlasts silence", "internal/replication/replica/TestSnapshotCrossesASlowLinkOnce", []edit{{"replication/replica/snapshot_send.go", "case r.isLost(f.Replica) ||", "case !r.isAwaited(f) ||"}}},
 }
 

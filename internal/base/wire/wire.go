@@ -31,6 +31,14 @@ func AppendVarint(buffer []byte, value int64) []byte {
 	return binary.AppendVarint(buffer, value)
 }
 
+// AppendBool appends one byte, which is 1 or 0.
+func AppendBool(buffer []byte, value bool) []byte {
+	if value {
+		return append(buffer, 1)
+	}
+	return append(buffer, 0)
+}
+
 // BeginSection reserves the length prefix of a field whose size is not known
 // yet, and returns the offset to pass to EndSection.
 func BeginSection(buffer []byte) (extended []byte, start int) {

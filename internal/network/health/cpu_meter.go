@@ -13,8 +13,10 @@ const (
 	cpuBucketCount    = 12
 	// A stall counts if it recurs in recurringBucketCount buckets, so a pause of up to 750 ms does not.
 	recurringBucketCount = 5
-	// A process that uses busyCPUShare of its cores is busy. One that has lost half of them never is.
-	busyCPUShare = 0.6
+	// A bucket is full if the process has used fullCPUShare of its cores, which it cannot once it has lost half of them.
+	fullCPUShare = 0.6
+	// A process is busy while busyBucketCount of its last recentBucketCount buckets are full. One checkpoint may fill one.
+	busyBucketCount, recentBucketCount = 2, 6
 )
 
 // CPUState separates the two reasons for which a process waits for a CPU.
@@ -22,7 +24,7 @@ type CPUState struct {
 	// Stall is the recurring longest wait that the process's own work does not explain: its host or
 	// another process had the CPU. It does not depend on what the server leads.
 	Stall time.Duration
-	// IsBusy reports that the process's own work has filled its cores in some recent bucket.
+	// IsBusy reports that the process's own work has recently filled its cores.
 	IsBusy bool
 }
 
@@ -59,13 +61,18 @@ func (m *CPUMeter) RecordSample(now, cpuTime time.Duration) {
 }
 
 // GetState returns the state as of the last sample.
-func (m *CPUMeter) GetState() (state CPUState) {
+func (m *CPUMeter) GetState() CPUState {
 	var stalls [cpuBucketCount]time.Duration
-	for index, bucket := range m.buckets {
-		stalls[index] = bucket.maxStall
-		state.IsBusy = state.IsBusy || float64(bucket.cpuTimePerCore) >= busyCPUShare*float64(cpuBucketDuration)
+	fullCount, newest := 0, int64(m.sampledAt/cpuBucketDuration)
+	for age := range int64(cpuBucketCount) {
+		// The stalls of a full bucket may be those of a CPU quota that the process has exhausted.
+		bucket := m.buckets[(newest+cpuBucketCount-age)%cpuBucketCount]
+		if float64(bucket.cpuTimePerCore) < fullCPUShare*float64(cpuBucketDuration) {
+			stalls[age] = bucket.maxStall
+		} else if age < recentBucketCount {
+			fullCount++
+		}
 	}
 	slices.Sort(stalls[:])
-	state.Stall = stalls[cpuBucketCount-recurringBucketCount]
-	return state
+	return CPUState{Stall: stalls[cpuBucketCount-recurringBucketCount], IsBusy: fullCount >= busyBucketCount}
 }

@@ -22,6 +22,7 @@ func TestCPUMeterCountsOnlyRecurringStallsFromOutside(t *testing.T) {
 		"stolen CPU beside work":    {spacing: 2, lateness: stall, share: 0.5, lateShare: 0.25, expected: CPUState{Stall: 20 * time.Millisecond}},
 		"one pause in 3 s":          {spacing: 150, lateness: 500 * time.Millisecond},
 		"bursts of its own work":    {spacing: 10, lateness: 20 * time.Millisecond, share: 0.25, lateShare: 0.75},
+		"exhausted CPU quota":       {spacing: 4, lateness: 20 * time.Millisecond, share: 0.9, expected: CPUState{IsBusy: true}},
 		"saturated by its own work": {spacing: 1, lateness: stall, share: 0.75, lateShare: 0.75, expected: CPUState{IsBusy: true}},
 	} {
 		now, cpuTime := time.Second, time.Duration(0)

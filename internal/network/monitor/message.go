@@ -48,10 +48,10 @@ func encodeProbe(clusterID uint64, sentAt time.Duration, report *health.Report) 
 	if report == nil {
 		return message
 	}
-	message = wire.AppendVarint(appendBool(message, report.IsFromGateway), int64(report.Lifetime))
+	message = wire.AppendVarint(wire.AppendBool(message, report.IsFromGateway), int64(report.Lifetime))
 	message = wire.AppendUvarint(message, len(report.Suspicions))
 	for _, c := range report.Suspicions {
-		message = appendBool(wire.AppendUint64(wire.AppendBytes(message, string(c.Address)), c.Incarnation), c.IsSilent)
+		message = wire.AppendBool(wire.AppendUint64(wire.AppendBytes(message, string(c.Address)), c.Incarnation), c.IsSilent)
 	}
 	for _, address := range report.Timely {
 		message = wire.AppendBytes(message, string(address))
@@ -78,7 +78,7 @@ func readProbe(reader *wire.Reader) (sentAt time.Duration, report *health.Report
 func encodeReply(clusterID uint64, reply health.Reply) []byte {
 	message := wire.AppendVarint(newMessage(kindReply, clusterID, 48), int64(reply.SentAt))
 	message = wire.AppendUint64(wire.AppendVarint(message, int64(reply.DiskDelay)), reply.Incarnation)
-	message = appendBool(wire.AppendVarint(message, int64(reply.CPU.Stall)), reply.CPU.IsBusy)
+	message = wire.AppendBool(wire.AppendVarint(message, int64(reply.CPU.Stall)), reply.CPU.IsBusy)
 	return wire.AppendUvarint(wire.AppendUvarint(message, reply.ServerSegments.Sent), reply.ServerSegments.Retransmitted)
 }
 
@@ -88,11 +88,4 @@ func readReply(reader *wire.Reader) health.Reply {
 		CPU:            health.CPUState{Stall: time.Duration(reader.Varint()), IsBusy: reader.Byte() != 0},
 		ServerSegments: health.Segments{Sent: uint32(reader.Uvarint()), Retransmitted: uint32(reader.Uvarint())},
 	}
-}
-
-func appendBool(buffer []byte, value bool) []byte {
-	if value {
-		return append(buffer, 1)
-	}
-	return append(buffer, 0)
 }

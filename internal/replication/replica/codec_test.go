@@ -12,6 +12,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/wire"
 	"github.com/jorvik-market/jorvik/internal/replication/peer"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
+	"github.com/jorvik-market/jorvik/internal/replication/snapshot"
 )
 
 func newAppendMessage() *raftpb.Message {
@@ -73,8 +74,8 @@ func FuzzDecoders(f *testing.F) {
 	f.Add(appendClaim(nil, leaderClaim{route{1, 2, 3}, 4, 5, 6}))
 	f.Add(appendRejoinResponse(nil, recovery.RejoinResponse{Sequence: 1, Term: 2, LastEntry: m.Entry, Commit: m.Entry, Membership: m, Pending: []keyspace.Descriptor{descriptor}}))
 	f.Add(appendLogChunk(nil, logChunk{1, 2, newAppendMessage().Entries}))
-	f.Add(appendChunk(nil, snapshotChunk{transferID{1, 2}, 3, 4, true, false, []byte("data")}))
-	f.Add(appendChunkAck(nil, snapshotAck{transferID{1, 2}, 3, true, []byte("progress")}))
+	f.Add(snapshot.AppendChunk(nil, snapshot.Chunk{Index: 3, Sequence: 4, Boundary: snapshot.EndsTransfer, Data: []byte("data")}))
+	f.Add(snapshot.AppendAck(nil, snapshot.Ack{Transfer: snapshot.TransferID{Term: 1, Attempt: 2}, IsAborted: true, Progress: []byte("progress")}))
 	for _, history := range []recovery.History{{}, {Log: recovery.Log{Start: entryID{Index: 1, Term: 1}, TermEnds: []entryID{m.Entry}}, IsTrimmed: true}} {
 		f.Add(stateRecord{m.Entry, m, []byte("state"), history}.encode())
 		f.Add(registration{true, true, true, 9, []keyspace.NodeID{5, 1 << 63}, 7, m, history}.encode())
@@ -94,8 +95,8 @@ func FuzzDecoders(f *testing.F) {
 		requireRoundTrip(t, data, readHistoryMetadata, toEncoder(appendHistoryMetadata))
 		requireRoundTrip(t, data, readRejoinResponse, toEncoder(appendRejoinResponse))
 		requireRoundTrip(t, data, readLogChunk, toEncoder(appendLogChunk))
-		requireRoundTrip(t, data, readChunk, toEncoder(appendChunk))
-		requireRoundTrip(t, data, readChunkAck, toEncoder(appendChunkAck))
+		requireRoundTrip(t, data, snapshot.ReadChunk, toEncoder(snapshot.AppendChunk))
+		requireRoundTrip(t, data, snapshot.ReadAck, toEncoder(snapshot.AppendAck))
 		requireRoundTrip(t, data, readStateRecord, stateRecord.encode)
 		requireRoundTrip(t, data, readRegistration, registration.encode)
 		requireRoundTrip(t, data, readCommand, command.encode)

@@ -29,7 +29,7 @@ func readRange(reader *wire.Reader) keyspace.Range {
 
 func appendMember(buffer []byte, member keyspace.Replica) []byte {
 	buffer = wire.AppendUint64(wire.AppendUvarint(buffer, member.ID), member.NodeID)
-	return appendBool(wire.AppendBytes(buffer, string(member.Address)), member.IsLearner)
+	return wire.AppendBool(wire.AppendBytes(buffer, string(member.Address)), member.IsLearner)
 }
 
 func readMember(reader *wire.Reader) keyspace.Replica {

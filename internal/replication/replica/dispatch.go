@@ -4,6 +4,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/wire"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
+	"github.com/jorvik-market/jorvik/internal/replication/snapshot"
 )
 
 // receiveMessage is the network handler of all three channels.
@@ -110,9 +111,9 @@ func (r *replica) receiveMessage(e envelope) {
 	case kindMembership:
 		handleBodyWithHistory(e, readMembership, func(m membership, attached historyMetadata) { r.receiveMembership(sender, m, attached) })
 	case kindChunk:
-		handleBody(e, readChunk, func(chunk snapshotChunk) { r.receiveChunk(sender, chunk) })
+		handleBody(e, snapshot.ReadChunk, func(chunk snapshot.Chunk) { r.receiveChunk(sender, chunk) })
 	case kindChunkAck:
-		handleBody(e, readChunkAck, func(ack snapshotAck) { r.receiveChunkAck(sender.ID, ack) })
+		handleBody(e, snapshot.ReadAck, func(ack snapshot.Ack) { r.receiveChunkAck(sender.ID, ack) })
 	default:
 		malformedMessages.Inc()
 	}

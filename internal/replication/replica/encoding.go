@@ -32,13 +32,6 @@ func appendUvarints(buffer []byte, values ...uint64) []byte {
 	return buffer
 }
 
-func appendBool(buffer []byte, value bool) []byte {
-	if value {
-		return append(buffer, 1)
-	}
-	return append(buffer, 0)
-}
-
 func appendList[T any](buffer []byte, elements []T, appendElement func([]byte, T) []byte) []byte {
 	buffer = wire.AppendUvarint(buffer, len(elements))
 	for _, element := range elements {

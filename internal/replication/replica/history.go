@@ -15,7 +15,7 @@ const (
 type historyMetadata = recovery.HistoryMetadata
 
 func appendHistory(buffer []byte, h recovery.History) []byte {
-	return appendBool(appendList(appendEntryID(buffer, h.Start), h.TermEnds, appendEntryID), h.IsTrimmed)
+	return wire.AppendBool(appendList(appendEntryID(buffer, h.Start), h.TermEnds, appendEntryID), h.IsTrimmed)
 }
 
 func readHistory(reader *wire.Reader) recovery.History {
@@ -23,8 +23,8 @@ func readHistory(reader *wire.Reader) recovery.History {
 }
 
 func appendHistoryMetadata(message []byte, e historyMetadata) []byte {
-	message = appendBool(appendBool(appendHistory(message, e.History), e.IsConfirmed), e.IsRelayed)
-	return appendBool(appendBool(appendBool(message, e.HasConflict), e.HasKnownLeader), e.HasMissedColdStart)
+	message = wire.AppendBool(wire.AppendBool(appendHistory(message, e.History), e.IsConfirmed), e.IsRelayed)
+	return wire.AppendBool(wire.AppendBool(wire.AppendBool(message, e.HasConflict), e.HasKnownLeader), e.HasMissedColdStart)
 }
 
 func readHistoryMetadata(reader *wire.Reader) historyMetadata {

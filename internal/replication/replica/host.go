@@ -14,6 +14,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/network/transport"
 	"github.com/jorvik-market/jorvik/internal/replication/peer"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
+	"github.com/jorvik-market/jorvik/internal/replication/snapshot"
 )
 
 // ErrClosed reports a call after Host.Close.
@@ -43,7 +44,7 @@ type Host struct {
 	// isLogStalled stops the messages whose responses would pile up behind a write.
 	isLogStalled    atomic.Bool
 	isDraining      atomic.Bool
-	snapshotLimiter snapshotLimiter
+	snapshotLimiter snapshot.Limiter
 	supervisor      supervisor
 	leaderWatch     leaderWatch
 	scrubber        scrubber

@@ -18,8 +18,8 @@ const (
 	kindMembershipRequest                                         // no body: the recipient of a message is absent or stopped
 	kindGone                                                      // membership: the replica was removed or is lost
 	kindMembership                                                // membership: creates or removes the recipient
-	kindChunk                                                     // snapshotChunk
-	kindChunkAck                                                  // snapshotAck
+	kindChunk                                                     // snapshot.Chunk
+	kindChunkAck                                                  // snapshot.Ack
 	kindRejoinResponse                                            // recovery.RejoinResponse
 	kindSplitChild                                                // membership: the first of a child that the recipient has yet to create, from its parent or from itself
 	kindLogRequest                                                // logChunk without entries
@@ -106,53 +106,4 @@ func readClaims(reader *wire.Reader) (claims []leaderClaim) {
 		claims = append(claims, leaderClaim{readRoute(reader), reader.Uvarint(), reader.Uvarint(), reader.Uvarint()})
 	}
 	return claims
-}
-
-// transferID orders the snapshots of a group: by the sender's term, then by attempt.
-type transferID struct {
-	term, attempt uint64
-}
-
-func (t transferID) isAfter(other transferID) bool {
-	return t.term > other.term || t.term == other.term && t.attempt > other.attempt
-}
-
-// snapshotChunk is one piece of an exported store.
-type snapshotChunk struct {
-	transfer transferID
-	// index is the applied index of the exported checkpoint.
-	index    uint64
-	sequence uint64
-	// isLast ends the last round of the transfer, and endsRound any other.
-	isLast, endsRound bool
-	data              []byte
-}
-
-func appendChunk(buffer []byte, c snapshotChunk) []byte {
-	buffer = appendUvarints(buffer, c.transfer.term, c.transfer.attempt, c.index, c.sequence)
-	return append(appendBool(appendBool(buffer, c.isLast), c.endsRound), c.data...)
-}
-
-func readChunk(reader *wire.Reader) snapshotChunk {
-	return snapshotChunk{
-		transfer: transferID{reader.Uvarint(), reader.Uvarint()}, index: reader.Uvarint(), sequence: reader.Uvarint(),
-		isLast: reader.Byte() != 0, endsRound: reader.Byte() != 0, data: reader.Rest(),
-	}
-}
-
-// snapshotAck reports the number of chunks written, or that the receiver gave up.
-type snapshotAck struct {
-	transfer   transferID
-	chunkCount uint64
-	isAborted  bool
-	// progress is the result of storage.Importer.Restart if the last chunk written has ended a round.
-	progress []byte
-}
-
-func appendChunkAck(buffer []byte, a snapshotAck) []byte {
-	return append(appendBool(appendUvarints(buffer, a.transfer.term, a.transfer.attempt, a.chunkCount), a.isAborted), a.progress...)
-}
-
-func readChunkAck(reader *wire.Reader) snapshotAck {
-	return snapshotAck{transferID{reader.Uvarint(), reader.Uvarint()}, reader.Uvarint(), reader.Byte() != 0, reader.Rest()}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/replication/snapshot"
 )
 
 func TestMetadataSnapshotDoesNotWaitForOtherSnapshots(t *testing.T) {
@@ -29,7 +30,7 @@ func TestMetadataSnapshotDoesNotWaitForOtherSnapshots(t *testing.T) {
 		c.changeMemberAt(position, AddLearner, receiver)
 	}
 	c.RunFor(time.Second)
-	require.Equal(t, maxOutgoingSnapshots, sender.host.snapshotLimiter.activeCount)
+	require.Equal(t, snapshot.MaxOutgoingCount, sender.host.snapshotLimiter.CountActive())
 
 	getInstallCount := watchPath("replica_snapshot_installed")
 	require.NoError(t, c.tryChange(sender, Change{Kind: AddLearner, ShardID: keyspace.MetaShardID, NodeID: receiver.id, Address: receiver.Address()}))

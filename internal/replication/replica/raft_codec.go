@@ -28,7 +28,7 @@ type raftEncoder struct {
 func (e *raftEncoder) encode(r route, message *raftpb.Message) (parts [][]byte) {
 	size := maxEnvelopeSize + maxRaftHeaderSize + len(message.Context) + len(message.Entries)*maxEntryHeaderSize
 	e.fields = slices.Grow(e.fields[:0], size)
-	fields := appendBool(append(appendEnvelope(e.fields, kindRaft, r), byte(message.GetType())), message.GetReject())
+	fields := wire.AppendBool(append(appendEnvelope(e.fields, kindRaft, r), byte(message.GetType())), message.GetReject())
 	fields = appendUvarints(fields, message.GetTerm(), message.GetLogTerm(), message.GetIndex(), message.GetCommit(), message.GetRejectHint())
 	fields = wire.AppendUvarint(wire.AppendBytes(fields, message.Context), len(message.Entries))
 	clear(e.parts)

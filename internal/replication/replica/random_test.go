@@ -350,6 +350,6 @@ func (r *faultRun) closeNodes() {
 		r.waitUntil("Close", func() bool { return isClosed })
 		require.Empty(r.t, n.machines)
 		require.Zero(r.t, n.host.bufferedBytes.Load())
-		require.Zero(r.t, n.host.snapshotLimiter.activeCount)
+		require.Zero(r.t, n.host.snapshotLimiter.CountActive())
 	}
 }

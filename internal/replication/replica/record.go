@@ -127,7 +127,7 @@ func (r registration) encode() []byte {
 	if r.forcedEpoch != 0 {
 		flags |= flagHasForcedEpoch
 	}
-	buffer := append(appendBool(append(appendHistoryPrefix(nil, r.history), registrationVersion), r.isRemoved), flags)
+	buffer := append(wire.AppendBool(append(appendHistoryPrefix(nil, r.history), registrationVersion), r.isRemoved), flags)
 	buffer = appendMembership(appendUvarints(buffer, uint64(r.parent), 0), r.membership)
 	if flags&flagHasDeclaredNodes != 0 {
 		buffer = appendList(buffer, r.declaredNodes, wire.AppendUint64[keyspace.NodeID])

@@ -6,74 +6,81 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
+	"github.com/jorvik-market/jorvik/internal/replication/snapshot"
 )
+
+// downloadRetention is how long the files of an interrupted transfer wait for their sender's next one.
+const downloadRetention = 5 * time.Minute
 
 // incomingSnapshot is the newest transfer that this replica has seen.
 type incomingSnapshot struct {
-	id transferID
+	id snapshot.TransferID
 	// download is nil once the transfer has finished or was aborted.
 	download *download
 }
 
 // download writes a snapshot beside the store, while Raft keeps running.
 type download struct {
-	id     transferID
+	*snapshot.Receiver
+	*downloadedFiles
 	sender keyspace.Replica
-	// importer belongs to the running operation.
-	importer storage.Importer
-	// early holds the chunks that arrived before chunk number queuedCount.
-	early                     map[uint64]snapshotChunk
-	queuedCount, writtenCount uint64
-	progressTime              time.Duration
-	// progress is snapshotAck.progress.
-	progress []byte
+	// index and progressTime are those of the last chunk.
+	index        uint64
+	progressTime time.Duration
 }
 
-func (d *download) newAck() snapshotAck {
-	return snapshotAck{transfer: d.id, chunkCount: d.writtenCount, progress: d.progress}
-}
+// downloadedFiles passes from a download to the next one from the same sender. It belongs to the running operation.
+type downloadedFiles struct{ importer storage.Importer }
 
-func (r *replica) receiveChunk(sender keyspace.Replica, chunk snapshotChunk) {
-	if r.node == nil || chunk.transfer.term < r.term {
+func (r *replica) receiveChunk(sender keyspace.Replica, chunk snapshot.Chunk) {
+	if r.node == nil || chunk.Transfer.Term < r.term {
 		return
 	}
 	if !r.histories.IsConsistent(sender.Address) {
 		// Only a sender that has shown this replica's history may replace the store (S28). It repeats the chunk.
-		if r.requestMembership(sender); chunk.isLast || chunk.index <= r.commitIndex || r.histories.FindDivergence(sender.Address) != nil {
+		r.requestMembership(sender)
+		if chunk.Boundary == snapshot.EndsTransfer || chunk.Index <= r.commitIndex || r.histories.FindDivergence(sender.Address) != nil {
 			return
 		}
 	}
-	if chunk.index <= r.commitIndex {
-		r.acknowledgeSnapshot(sender, chunk.transfer)
+	if chunk.Index <= r.commitIndex {
+		r.acknowledgeSnapshot(sender, chunk.Transfer)
 		return
 	}
-	if chunk.transfer.isAfter(r.incoming.id) && chunk.sequence < snapshotWindow {
-		r.abortIncomingSnapshot()
-		r.incoming = incomingSnapshot{chunk.transfer, &download{id: chunk.transfer, sender: sender, early: map[uint64]snapshotChunk{}}}
+	if chunk.Transfer.IsAfter(r.incoming.id) && chunk.Sequence == 0 {
+		r.startDownload(sender, chunk.Transfer)
 	}
 	d := r.incoming.download
-	if d == nil || d.id != chunk.transfer {
-		r.sendChunkAck(sender, snapshotAck{transfer: chunk.transfer, isAborted: true})
+	if d == nil || d.GetID() != chunk.Transfer {
+		r.sendChunkAck(sender, snapshot.Ack{Transfer: chunk.Transfer, IsAborted: true})
 		return
 	}
-	d.progressTime = r.config.Runtime.Now()
-	if chunk.sequence < d.queuedCount {
-		r.sendChunkAck(sender, d.newAck())
-	} else if chunk.sequence < d.writtenCount+snapshotWindow {
-		d.early[chunk.sequence] = chunk
+	d.index, d.progressTime = chunk.Index, r.config.Runtime.Now()
+	writable, isRepeated := d.AcceptChunk(chunk)
+	if isRepeated {
+		r.sendChunkAck(sender, d.BuildAck())
 	}
-	for next, exists := d.early[d.queuedCount]; exists; next, exists = d.early[d.queuedCount] {
-		delete(d.early, d.queuedCount)
-		d.queuedCount++
+	for _, next := range writable {
 		r.writeChunk(d, next)
 	}
 }
 
-func (r *replica) sendChunkAck(sender keyspace.Replica, ack snapshotAck) {
-	r.host.send(sender, appendChunkAck(r.newMessage(kindChunkAck, sender.ID, 0), ack))
+// startDownload replaces the download. Another sender has other files, so its predecessor's are deleted.
+func (r *replica) startDownload(sender keyspace.Replica, id snapshot.TransferID) {
+	files := &downloadedFiles{}
+	if former := r.incoming.download; former != nil && former.sender.ID == sender.ID {
+		files = former.downloadedFiles
+	} else {
+		r.abortIncomingSnapshot()
+	}
+	r.incoming = incomingSnapshot{id, &download{Receiver: snapshot.NewReceiver(id), downloadedFiles: files, sender: sender}}
 }
 
-func (r *replica) writeChunk(d *download, chunk snapshotChunk) {
+func (r *replica) sendChunkAck(sender keyspace.Replica, ack snapshot.Ack) {
+	r.host.send(sender, snapshot.AppendAck(r.newMessage(kindChunkAck, sender.ID, 0), ack))
+}
+
+func (r *replica) writeChunk(d *download, chunk snapshot.Chunk) {
 	r.operations.enqueue(func(finish func()) {
 		if r.incoming.download != d {
 			finish()
@@ -87,7 +94,11 @@ func (r *replica) writeChunk(d *download, chunk snapshotChunk) {
 					return err
 				}
 			}
-			if _, err = d.importer.Write(chunk.data); err == nil && chunk.endsRound {
+			// An empty write would repeat the error of an earlier transfer's stream, which Restart discards.
+			if len(chunk.Data) > 0 {
+				_, err = d.importer.Write(chunk.Data)
+			}
+			if err == nil && chunk.Boundary == snapshot.EndsRound {
 				progress = d.importer.Restart()
 			}
 			return err
@@ -96,14 +107,14 @@ func (r *replica) writeChunk(d *download, chunk snapshotChunk) {
 			case r.incoming.download != d:
 			case err != nil:
 				r.logger.Warn("cannot write a snapshot", "from", d.sender.Address, "error", err)
-				r.recordSnapshotFailure(chunk.index, err)
+				r.recordSnapshotFailure(chunk.Index, err)
 				r.abortIncomingSnapshot()
-			case chunk.isLast:
-				r.installSnapshot(d, chunk.index, finish)
+			case chunk.Boundary == snapshot.EndsTransfer:
+				r.installSnapshot(d, chunk.Index, finish)
 				return
 			default:
-				d.writtenCount, d.progress = d.writtenCount+1, progress
-				r.sendChunkAck(d.sender, d.newAck())
+				d.RecordWrite(progress)
+				r.sendChunkAck(d.sender, d.BuildAck())
 			}
 			finish()
 		})
@@ -133,18 +144,23 @@ func (r *replica) installSnapshot(d *download, index uint64, finish func()) {
 		} else if r.node != nil {
 			pathSnapshotInstalled.Record()
 			r.logger.Info("installed a snapshot", "from", d.sender.Address, "index", index)
-			r.acknowledgeSnapshot(d.sender, d.id)
+			r.acknowledgeSnapshot(d.sender, d.GetID())
 		}
 		finish()
 	})
 }
 
-func (r *replica) acknowledgeSnapshot(sender keyspace.Replica, id transferID) {
-	r.receiveRaftMessage(sender, newCommitProbe(sender.ID, id.term))
+func (r *replica) acknowledgeSnapshot(sender keyspace.Replica, id snapshot.TransferID) {
+	r.receiveRaftMessage(sender, newCommitProbe(sender.ID, id.Term))
 }
 
+// expireIncomingSnapshot deletes an interrupted download once the log has made it useless, or after downloadRetention.
 func (r *replica) expireIncomingSnapshot() {
-	if d := r.incoming.download; d != nil && r.config.Runtime.Now()-d.progressTime > r.config.ChangeTimeout {
+	d := r.incoming.download
+	if d == nil {
+		return
+	}
+	if idleTime := r.config.Runtime.Now() - d.progressTime; idleTime > downloadRetention || idleTime > r.config.ChangeTimeout && d.index <= r.commitIndex {
 		r.abortIncomingSnapshot()
 	}
 }

@@ -41,16 +41,19 @@ func (s paddingStore) Commit(checkpoint storage.Checkpoint) (storage.View, error
 	return s.Store.Commit(checkpoint)
 }
 
+// usePaddedStores makes a store take 10 s to send.
+func usePaddedStores(config *Config) {
+	useSmallLimits(config)
+	config.CheckpointBytes, config.SnapshotChunkBytes, config.SnapshotBytesPerSecond = 0, 8<<10, paddingBytes/10
+	config.Engine = paddingEngine{storage.NewEngine(storage.Config{
+		FS: config.FS, Logger: config.Logger, IsSynchronous: true, GenerateSalt: config.Runtime.Uint64,
+	})}
+}
+
 // The store takes 10 s to send, and the log is truncated after less than 2 s.
 func TestRebuildConvergesAfterTheLogHasPassedItsSnapshot(t *testing.T) {
 	for seed := range uint64(4) {
-		c := newCluster(t, clusterOptions{seed: seed, nodeCount: 4, tune: func(config *Config) {
-			useSmallLimits(config)
-			config.CheckpointBytes, config.SnapshotChunkBytes, config.SnapshotBytesPerSecond = 0, 8<<10, paddingBytes/10
-			config.Engine = paddingEngine{storage.NewEngine(storage.Config{
-				FS: config.FS, Logger: config.Logger, IsSynchronous: true, GenerateSalt: config.Runtime.Uint64,
-			})}
-		}})
+		c := newCluster(t, clusterOptions{seed: seed, nodeCount: 4, tune: usePaddedStores})
 		stopLoad := c.startLoad(4*time.Millisecond, 2000)
 		c.RunFor(2 * time.Second)
 		getRoundCount, getInstallCount := watchPath("replica_snapshot_round"), watchPath("replica_snapshot_installed")
@@ -71,4 +74,31 @@ func TestRebuildConvergesAfterTheLogHasPassedItsSnapshot(t *testing.T) {
 		stopLoad()
 		c.waitForConvergence()
 	}
+}
+
+// The outage starts after the first round with files, and outlasts the sender's transfer.
+func TestInterruptedTransferKeepsItsFiles(t *testing.T) {
+	c := newCluster(t, clusterOptions{nodeCount: 4, tune: usePaddedStores})
+	stopLoad := c.startLoad(4*time.Millisecond, 2000)
+	c.RunFor(2 * time.Second)
+	getRoundCount, getAbandonedCount := watchPath("replica_snapshot_round"), watchPath("replica_snapshot_abandoned")
+	c.changeMember(AddLearner, c.nodes[3])
+	c.waitUntil("the second round", func() bool { return getRoundCount() > 0 })
+	stopLoad()
+	c.partition(c.nodes[3])
+	c.RunFor(time.Minute)
+	require.Positive(t, getAbandonedCount())
+
+	sentBytes := 0
+	c.Intercept(func(message simenv.Message) bool {
+		if getKind(message) == kindChunk {
+			sentBytes += len(message.Data)
+		}
+		return true
+	})
+	c.Heal()
+	c.waitUntil("the learner to catch up", func() bool { return c.findFollowerStatus(0, c.nodes[3]).IsCaughtUp })
+	require.Positive(t, sentBytes)
+	require.Less(t, sentBytes, paddingBytes/2)
+	c.waitForConvergence()
 }

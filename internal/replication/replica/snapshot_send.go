@@ -1,88 +1,34 @@
 package replica
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
-	"sync"
 	"time"
 
-	"github.com/jorvik-market/jorvik/internal/base/flow"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
+	"github.com/jorvik-market/jorvik/internal/replication/snapshot"
 )
 
 const (
-	snapshotWindow = flow.MaxTransferWindow
-	// maxOutgoingSnapshots lets each transfer finish before the log outgrows it.
-	maxOutgoingSnapshots = 3
 	// snapshotRetryDelay separates two transfers to a follower that keeps aborting them, or whose node has a disk fault.
 	snapshotRetryDelay = 2 * time.Second
 	// maxOptionalRounds bounds the rounds of a transfer that only shorten the follower's way through the log.
 	maxOptionalRounds = 2
 )
 
-// snapshotLimiter bounds the number and the total rate of a node's outgoing snapshots.
-type snapshotLimiter struct {
-	mutex        sync.Mutex
-	activeCount  int
-	nextSendTime time.Duration
-}
-
-// tryAcquire always admits the metadata group, whose snapshot is small, and without which no order commits.
-func (l *snapshotLimiter) tryAcquire(shard keyspace.ShardID) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.activeCount >= maxOutgoingSnapshots && shard != keyspace.MetaShardID {
-		return false
-	}
-	l.activeCount++
-	return true
-}
-
-func (l *snapshotLimiter) release() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.activeCount--
-}
-
-// reserveTime reserves duration of the shared rate, and returns the delay until it starts.
-func (l *snapshotLimiter) reserveTime(now, duration time.Duration) time.Duration {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	// A window of credit makes up for timers that fire late.
-	start := max(l.nextSendTime, now-snapshotWindow*duration)
-	l.nextSendTime = start + duration
-	return start - now
-}
-
 // outgoingSnapshot streams the last checkpoint's files to one follower. If the log may no longer continue
 // that checkpoint when they have been read, another round sends the files that a newer one has added.
 // It ends when the follower acknowledges index through Raft.
 type outgoingSnapshot struct {
-	id transferID
-	// index is that of the current round's checkpoint, and roundCount includes that round.
+	*snapshot.Sender
+	// index is that of the current round's checkpoint, and roundCount counts the rounds with files.
 	index      uint64
 	roundCount int
 	// stream belongs to the running operation.
-	stream                 io.ReadCloser
-	isReading, isFullyRead bool
-	// isRoundDue holds from the acknowledgement of a round, which has progress, until the next one starts.
-	isRoundDue bool
-	progress   []byte
-	// unacknowledged holds the chunks from acknowledgedCount on. The last chunk
-	// is never acknowledged, so repeating it repeats the Raft acknowledgement.
-	unacknowledged    []sentChunk
-	acknowledgedCount uint64
-	window            flow.TransferWindow
-	// progressTime is that of the last read or acknowledgement, and repeatTime that of the last repeated chunk.
-	progressTime, repeatTime time.Duration
-}
-
-type sentChunk struct {
-	snapshotChunk
-	sendTime time.Duration
+	stream    io.ReadCloser
+	isReading bool
 }
 
 // superviseSnapshot starts, retransmits, abandons or ends the snapshot of f.
@@ -98,18 +44,16 @@ func (r *replica) superviseSnapshot(f *follower) {
 		f.abortedSnapshotCount = 0
 		r.cancelSnapshot(f)
 	// Heartbeats are late on a saturated link, so silence alone does not discard the progress.
-	case r.isLost(f.Replica) || !s.isReading && now-s.progressTime > r.config.ChangeTimeout:
+	case r.isLost(f.Replica) || !s.isReading && s.GetIdleTime(now) > r.config.ChangeTimeout:
 		pathSnapshotAbandoned.Record()
 		r.cancelSnapshot(f)
-	case s.isRoundDue:
+	case s.IsRoundDue():
 		if r.prepareSnapshotRound(f) {
 			r.startSnapshotRound(f, s)
 		}
-	case len(s.unacknowledged) > 0 && now-max(s.progressTime, s.repeatTime) > s.window.GetTimeout():
-		s.window.RecordTimeout()
-		s.repeatTime = now
-		for _, chunk := range s.unacknowledged {
-			r.sendChunk(f, chunk.snapshotChunk)
+	default:
+		for _, chunk := range s.TakeOverdueChunks(now) {
+			r.sendChunk(f, chunk)
 		}
 	}
 }
@@ -120,10 +64,13 @@ func (r *replica) offerSnapshot(f *follower) {
 	if r.config.Runtime.Now() < f.nextSnapshotTime && (f.abortedSnapshotCount > 1 || r.getMemberCondition(f.Replica).HasDiskFault) {
 		return
 	}
-	if r.prepareSnapshotRound(f) && r.host.snapshotLimiter.tryAcquire(r.shard) {
+	if r.prepareSnapshotRound(f) && r.host.snapshotLimiter.TryAcquire(r.shard) {
 		r.leadership.snapshotCount++
-		f.snapshot = &outgoingSnapshot{id: transferID{r.term, r.leadership.snapshotCount}, index: r.checkpoint.index}
-		r.startSnapshotRound(f, f.snapshot)
+		id := snapshot.TransferID{Term: r.term, Attempt: r.leadership.snapshotCount}
+		sender, first := snapshot.StartTransfer(r.config.Runtime.Now(), id, r.checkpoint.index)
+		f.snapshot = &outgoingSnapshot{Sender: sender, index: first.Index}
+		r.sendMembership(f.Replica)
+		r.sendChunk(f, first)
 	}
 }
 
@@ -140,8 +87,8 @@ func (r *replica) prepareSnapshotRound(f *follower) bool {
 
 // startSnapshotRound exports the last checkpoint, without the files that the follower has received.
 func (r *replica) startSnapshotRound(f *follower, s *outgoingSnapshot) {
-	progress := s.progress
-	s.isReading, s.isFullyRead, s.isRoundDue, s.progress = true, false, false, nil
+	progress := s.StartRound(r.config.Runtime.Now())
+	s.isReading = true
 	r.sendMembership(f.Replica)
 	// The receiver must find itself in the checkpoint's descriptor.
 	if _, isListed := r.checkpoint.descriptor.FindMember(f.ID); !isListed {
@@ -188,7 +135,7 @@ func (r *replica) runSnapshotStep(f *follower, s *outgoingSnapshot, prepare func
 		}
 		r.runInBackground(prepare(), func(err error) {
 			defer finish()
-			s.isReading, s.progressTime = false, r.config.Runtime.Now()
+			s.isReading = false
 			switch {
 			case errors.Is(err, storage.ErrCorrupt) || errors.Is(err, storage.ErrUnreadable) && f.snapshot == s:
 				r.handleStoreFailure(fmt.Errorf("export the store: %w", err))
@@ -205,26 +152,29 @@ func (r *replica) runSnapshotStep(f *follower, s *outgoingSnapshot, prepare func
 }
 
 func (r *replica) readNextChunk(f *follower, s *outgoingSnapshot) {
-	if s.isReading || s.isFullyRead || len(s.unacknowledged) >= s.window.GetSize() {
+	if s.isReading || !s.NeedsChunk() {
 		return
 	}
 	s.isReading = true
-	chunk := snapshotChunk{transfer: s.id, index: s.index, sequence: s.acknowledgedCount + uint64(len(s.unacknowledged))}
+	var data []byte
+	var isAtEnd bool
 	read := func() (err error) {
-		chunk.data, chunk.isLast, err = readUpTo(s.stream, r.config.SnapshotChunkBytes)
+		data, isAtEnd, err = readUpTo(s.stream, r.config.SnapshotChunkBytes)
 		return err
 	}
 	start := func() {
 		r.runSnapshotStep(f, s, func() func() error { return read }, func() {
-			if s.isFullyRead = chunk.isLast; chunk.isLast && r.needsAnotherRound(s) {
-				chunk.isLast, chunk.endsRound = false, true
+			boundary := snapshot.EndsNothing
+			if isAtEnd && r.needsAnotherRound(s) {
+				boundary = snapshot.EndsRound
+			} else if isAtEnd {
+				boundary = snapshot.EndsTransfer
 			}
-			s.unacknowledged = append(s.unacknowledged, sentChunk{chunk, r.config.Runtime.Now()})
-			r.sendChunk(f, chunk)
+			r.sendChunk(f, s.AddChunk(r.config.Runtime.Now(), s.index, boundary, data))
 		})
 	}
 	duration := time.Duration(r.config.SnapshotChunkBytes) * time.Second / time.Duration(r.config.SnapshotBytesPerSecond)
-	if delay := r.host.snapshotLimiter.reserveTime(r.config.Runtime.Now(), duration); delay > 0 {
+	if delay := r.host.snapshotLimiter.ReserveTime(r.config.Runtime.Now(), duration); delay > 0 {
 		r.loop.After(delay, start)
 	} else {
 		start()
@@ -240,35 +190,22 @@ func readUpTo(stream io.Reader, size int) (data []byte, isLast bool, err error) 
 	return data, false, err
 }
 
-func (r *replica) sendChunk(f *follower, chunk snapshotChunk) {
-	snapshotSentBytes.Add(float64(len(chunk.data)))
-	r.host.send(f.Replica, appendChunk(r.newMessage(kindChunk, f.ID, maxRaftHeaderSize+len(chunk.data)), chunk))
+func (r *replica) sendChunk(f *follower, chunk snapshot.Chunk) {
+	snapshotSentBytes.Add(float64(len(chunk.Data)))
+	r.host.send(f.Replica, snapshot.AppendChunk(r.newMessage(kindChunk, f.ID, maxRaftHeaderSize+len(chunk.Data)), chunk))
 }
 
-func (r *replica) receiveChunkAck(from keyspace.ReplicaID, ack snapshotAck) {
-	f := r.findFollower(from)
-	if f == nil || f.snapshot == nil || f.snapshot.id != ack.transfer {
-		return
-	}
-	s := f.snapshot
-	if ack.isAborted {
+func (r *replica) receiveChunkAck(from keyspace.ReplicaID, ack snapshot.Ack) {
+	switch f := r.findFollower(from); {
+	case f == nil || f.snapshot == nil || f.snapshot.GetID() != ack.Transfer:
+	case ack.IsAborted:
 		f.abortedSnapshotCount++
 		pathSnapshotAbandoned.Record()
 		r.cancelSnapshot(f)
-		return
+	default:
+		f.snapshot.RecordAck(r.config.Runtime.Now(), ack)
+		r.readNextChunk(f, f.snapshot)
 	}
-	for len(s.unacknowledged) > 0 && s.acknowledgedCount < ack.chunkCount && !s.unacknowledged[0].isLast {
-		s.progressTime = r.config.Runtime.Now()
-		if sendTime := s.unacknowledged[0].sendTime; sendTime > s.repeatTime {
-			s.window.RecordRoundTrip(s.progressTime - sendTime)
-		}
-		if s.unacknowledged[0].endsRound {
-			s.isRoundDue, s.progress = true, bytes.Clone(ack.progress)
-		}
-		s.unacknowledged[0], s.unacknowledged = sentChunk{}, s.unacknowledged[1:]
-		s.acknowledgedCount++
-	}
-	r.readNextChunk(f, s)
 }
 
 func (r *replica) cancelSnapshot(f *follower) {
@@ -277,7 +214,7 @@ func (r *replica) cancelSnapshot(f *follower) {
 		return
 	}
 	f.snapshot, f.nextSnapshotTime = nil, r.config.Runtime.Now()+snapshotRetryDelay
-	r.host.snapshotLimiter.release()
+	r.host.snapshotLimiter.Release()
 	r.operations.enqueue(func(finish func()) {
 		r.loop.Background(s.closeStream, finish)
 	})
