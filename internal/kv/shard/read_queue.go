@@ -17,7 +17,7 @@ const (
 	// A full page is about 256 of the largest orders.
 	maxRunningScanCount = 8
 	// These bound the memory that a leader keeps for its rounds.
-	maxSpareCount, maxSpareReadCount = 4, 256
+	maxSpareCount, maxSpareReadCount = 3, 1024
 )
 
 // readQueue holds the reads that have passed the barrier. From then on the applied

@@ -103,6 +103,7 @@ func (l *leader) settleBlockers() {
 func (l *leader) sweepLocks() {
 	if l.now-l.flushedAt >= idleMemoryTimeout {
 		l.evaluator.ReleaseIdleMemory()
+		l.spareReads = nil
 	}
 	for _, lock := range l.evaluator.GetLocks() {
 		if l.now-lock.GrantedAt < minExpiredLockAge {

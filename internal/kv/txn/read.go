@@ -29,6 +29,10 @@ type snapshotRead struct {
 	chargedKeyCount int
 	sheddingGroup   router.SheddingGroup
 	hasStarted      bool
+	// readTS is the snapshot of the commands, at which the rows are those of result.SnapshotTS.
+	readTS keyspace.Timestamp
+	// nextReceivers links, for each key, the later reads that share its reply. It is nil if there are none.
+	nextReceivers []rowReceiver
 }
 
 // readState is what a worker's reads share.
@@ -38,7 +42,7 @@ type readState struct {
 	// unprovenReads have a snapshot, and start with the first reply of the oracle that is above it.
 	unprovenReads []*snapshotRead
 	// sharedReads is the scratch space of startReads. Its key is the hash of a row's key.
-	sharedReads map[uint64]*keyRead
+	sharedReads map[uint64]rowReceiver
 }
 
 // Read returns the rows of keys at snapshotTS, or at a fresh snapshot if that is
@@ -120,53 +124,68 @@ func (w *worker) startRead(read *snapshotRead, snapshotTS, pushTS keyspace.Times
 	if len(read.keys) == 0 {
 		read.done(read.result)
 	}
-	keyReads := make([]keyRead, len(read.keys))
+	read.readTS = snapshotTS
 	for i, key := range read.keys {
-		added := &keyReads[i]
-		*added = keyRead{read: read, index: i, snapshotTS: snapshotTS}
-		if !isShared || !w.joinKeyRead(key, added) {
-			w.router.AllowShedding(w.router.Send(keyspace.GetPosition(key), added, 0, w.getDeadline()), &read.sheddingGroup)
+		if read.result.Rows[i].Key = key; !isShared || !w.joinKeyRead(key, rowReceiver{read, i}) {
+			w.router.AllowShedding(w.router.Send(keyspace.GetPosition(key), read, i, w.getDeadline()), &read.sheddingGroup)
 		}
 	}
 }
 
+// rowReceiver is one key of a read.
+type rowReceiver struct {
+	read  *snapshotRead
+	index int
+}
+
+func (r rowReceiver) getNext() rowReceiver {
+	if r.read.nextReceivers == nil {
+		return rowReceiver{}
+	}
+	return r.read.nextReceivers[r.index]
+}
+
+func (r rowReceiver) setNext(next rowReceiver) {
+	if r.read.nextReceivers == nil {
+		r.read.nextReceivers = make([]rowReceiver, len(r.read.keys))
+	}
+	r.read.nextReceivers[r.index] = next
+}
+
 // joinKeyRead reports whether added will get the reply to an earlier read of key.
-func (w *worker) joinKeyRead(key []byte, added *keyRead) (hasJoined bool) {
-	hash := xxhash.Sum64(key)
-	if sent := w.sharedReads[hash]; sent != nil && bytes.Equal(sent.read.keys[sent.index], key) {
-		added.next, sent.next = sent.next, added
-		return true
-	}
+func (w *worker) joinKeyRead(key []byte, added rowReceiver) (hasJoined bool) {
 	if w.sharedReads == nil {
-		w.sharedReads = map[uint64]*keyRead{}
+		w.sharedReads = map[uint64]rowReceiver{}
 	}
+	hash := xxhash.Sum64(key)
+	last := w.sharedReads[hash]
 	w.sharedReads[hash] = added
-	return false
-}
-
-// keyRead is one key of a read, and the router.Handler of its OpRead.
-type keyRead struct {
-	read       *snapshotRead
-	index      int
-	snapshotTS keyspace.Timestamp
-	// next links the reads that share the reply.
-	next *keyRead
-}
-
-func (k *keyRead) AppendCommand(buffer []byte, id kv.RequestID, _ int) []byte {
-	var value [8]byte
-	return kv.AppendCall(buffer, id, kv.OpRead, k.snapshotTS, k.read.keys[k.index], kv.AppendPushTS(value[:0], k.read.pushTS))
-}
-
-func (k *keyRead) Prefetch(int) { prefetch.Object(k) }
-
-func (k *keyRead) HandleReply(_ int, reply *kv.Reply) {
-	var row kv.Row
-	err := getReadError(newResult(reply), k.snapshotTS)
-	if err == nil {
-		row, err = kv.DecodeRow(k.read.keys[k.index], reply.Value)
+	if hasJoined = last.read != nil && bytes.Equal(last.read.keys[last.index], key); hasJoined {
+		last.setNext(added)
 	}
-	for receiver := k; receiver != nil; receiver = receiver.next {
+	return hasJoined
+}
+
+// AppendCommand implements router.Handler for the OpRead of the key at index.
+func (r *snapshotRead) AppendCommand(buffer []byte, id kv.RequestID, index int) []byte {
+	var value [8]byte
+	return kv.AppendCall(buffer, id, kv.OpRead, r.readTS, r.keys[index], kv.AppendPushTS(value[:0], r.pushTS))
+}
+
+// Prefetch implements router.Handler.
+func (r *snapshotRead) Prefetch(index int) {
+	prefetch.Object(&r.result.Rows[index])
+	prefetch.Ahead(r.nextReceivers, index)
+}
+
+// HandleReply implements router.Handler.
+func (r *snapshotRead) HandleReply(index int, reply *kv.Reply) {
+	var row kv.Row
+	err := getReadError(newResult(reply), r.readTS)
+	if err == nil {
+		row, err = kv.DecodeRow(r.result.Rows[index].Key, reply.Value)
+	}
+	for receiver := (rowReceiver{r, index}); receiver.read != nil; receiver = receiver.getNext() {
 		read := receiver.read
 		read.result.Rows[receiver.index] = row
 		read.chargedKeyCount--

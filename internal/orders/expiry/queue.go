@@ -53,6 +53,9 @@ type expiryQueue struct {
 	firstTries, retries expiryUsage
 	nextBatchAt         time.Duration
 	isTimerSet          bool
+	// These are the memory of the last batch's mutations, which Submit has copied.
+	spareKeys      []byte
+	spareMutations []kv.Mutation
 }
 
 // expiryUsage counts the keys of open batches.
@@ -175,7 +178,7 @@ func (e *shardExpiry) startBatch(slot *expirySlot, maxKeyCount int) int {
 // still, and its condition fails if a capture or a cancellation has replaced the record.
 func (b *expiryBatch) submitExpiries(read txn.ReadResult) {
 	transactions := make([]txn.Transaction, 0, len(b.keys))
-	var keys schema.Arena
+	keys, mutations, buffer := schema.Arena{Buffer: b.spareKeys[:0]}, b.spareMutations[:0], new(schema.OrderBuffer)
 	for index, key := range b.keys {
 		handler := &b.expiries[index]
 		if handler.batch, handler.key = b, key; read.Err != nil {
@@ -187,12 +190,13 @@ func (b *expiryBatch) submitExpiries(read txn.ReadResult) {
 		if !isHeld {
 			continue
 		}
-		order, err := schema.DecodeOrderRow(row)
+		order, err := buffer.DecodeRow(row)
 		if handler.expiry = expiry; err != nil {
 			b.logger.Error("cannot expire a hold", "error", err)
-		} else if expiry <= read.SnapshotTS {
+		} else if start := len(mutations); expiry <= read.SnapshotTS {
+			mutations = rules.AppendTransition(mutations, &keys, order, row, schema.StateExpired)
 			transactions = append(transactions, txn.Transaction{
-				Mutations: rules.BuildTransition(&keys, order, row, schema.StateExpired),
+				Mutations: mutations[start:],
 				Class:     txn.ClassBackground,
 				Handler:   handler,
 			})
@@ -205,6 +209,8 @@ func (b *expiryBatch) submitExpiries(read txn.ReadResult) {
 		b.finish()
 	}
 	b.coordinator.Submit(transactions)
+	clear(mutations)
+	b.spareKeys, b.spareMutations = keys.Buffer, mutations
 }
 
 func (*orderExpiry) BuildFence(int, kv.Status) []byte { return nil }

@@ -136,7 +136,7 @@ func (r *Reader) finishRefreshes(entries []*cachedItem, requestedAt loop.Instant
 	}
 }
 
-// decodeRefresh returns false if the rows' snapshot has no date, or the item's initial row is not cached.
+// decodeRefresh returns false if the rows' snapshot has no date, or the item's starting stock is not cached.
 func (r *Reader) decodeRefresh(entry *cachedItem, counter, adjusted *kv.SettledRow) (result itemResult, isKnown bool) {
 	if result.requestedAt, isKnown = r.items.refreshes.findDate(counter.SnapshotTS); !isKnown {
 		return result, false
@@ -145,12 +145,13 @@ func (r *Reader) decodeRefresh(entry *cachedItem, counter, adjusted *kv.SettledR
 		result.err = newAbsenceError("item_id", entry.itemID, uint64(counter.SnapshotTS))
 		return result, true
 	}
-	if entry.ledger.Initial == nil {
-		if entry.ledger.Initial = r.initialRows.findRows([]string{entry.itemID})[0]; entry.ledger.Initial == nil {
+	initialStock, isKnown := entry.ledger.GetInitialStock()
+	if !isKnown {
+		if initialStock = r.initialStocks.findStocks([]string{entry.itemID})[0]; initialStock == unknownStock {
 			return result, false
 		}
 	}
-	result.item, result.err = entry.ledger.UpdateItem(entry.itemID, &counter.Row, &adjusted.Row)
+	result.item, result.err = entry.ledger.UpdateItem(entry.itemID, initialStock, &counter.Row, &adjusted.Row)
 	return result, true
 }
 

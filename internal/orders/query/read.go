@@ -34,13 +34,13 @@ func (r *Reader) ReadSnapshot(request *jorvikv1.ReadSnapshotRequest, done func(*
 			done(nil, apierror.ConvertError(fresh.Err))
 			return
 		}
-		done(decodeReadResult(request, fresh))
+		done(r.decodeReadResult(request, nil, fresh))
 	})
 }
 
 func (r *Reader) readValidSnapshot(request *jorvikv1.ReadSnapshotRequest, done func(*jorvikv1.ReadSnapshotResponse, error)) {
-	initialRows := r.initialRows.findRows(request.ItemIds)
-	r.Coordinator.Read(keyspace.Timestamp(request.SnapshotTs), buildReadKeys(request, initialRows), func(result txn.ReadResult) {
+	initialStocks := r.initialStocks.findStocks(request.ItemIds)
+	r.Coordinator.Read(keyspace.Timestamp(request.SnapshotTs), buildReadKeys(request, initialStocks), func(result txn.ReadResult) {
 		if result.Err != nil {
 			done(nil, apierror.ConvertError(result.Err))
 			return
@@ -52,7 +52,7 @@ func (r *Reader) readValidSnapshot(request *jorvikv1.ReadSnapshotRequest, done f
 					done(nil, apierror.ConvertError(err))
 					return
 				}
-				done(decodeReadResult(request, result))
+				done(r.decodeReadResult(request, initialStocks, result))
 			})
 			return
 		}
@@ -62,8 +62,7 @@ func (r *Reader) readValidSnapshot(request *jorvikv1.ReadSnapshotRequest, done f
 		var response *jorvikv1.ReadSnapshotResponse
 		var err error
 		r.RunDecoder(len(result.Rows), func() {
-			result.Rows = r.initialRows.completeRows(request.ItemIds, initialRows, result.Rows)
-			response, err = decodeReadResult(request, result)
+			response, err = r.decodeReadResult(request, initialStocks, result)
 		}, func() { done(response, err) })
 	})
 }
@@ -148,8 +147,8 @@ func validateRead(request *jorvikv1.ReadSnapshotRequest) error {
 	return err
 }
 
-// buildReadKeys leaves out the initial row of each item that has one in initialRows.
-func buildReadKeys(request *jorvikv1.ReadSnapshotRequest, initialRows []*kv.Row) [][]byte {
+// buildReadKeys leaves out the initial row of each item whose starting stock is known.
+func buildReadKeys(request *jorvikv1.ReadSnapshotRequest, initialStocks []int64) [][]byte {
 	const typicalKeySize = 48
 	keyCount := schema.LedgerKeyCount*(len(request.ItemIds)+len(request.ShopperIds)) + len(
 		request.CouponCodes,
@@ -161,7 +160,7 @@ func buildReadKeys(request *jorvikv1.ReadSnapshotRequest, initialRows []*kv.Row)
 	keys := make([][]byte, 0, keyCount)
 	a := schema.Arena{Buffer: make([]byte, 0, keyCount*typicalKeySize)}
 	for index, itemID := range request.ItemIds {
-		if keys = schema.AppendLedgerKeys(keys, &a, schema.TableStock, itemID); initialRows[index] != nil {
+		if keys = schema.AppendLedgerKeys(keys, &a, schema.TableStock, itemID); initialStocks[index] != unknownStock {
 			keys = keys[:len(keys)-1]
 		}
 	}
@@ -180,16 +179,22 @@ func buildReadKeys(request *jorvikv1.ReadSnapshotRequest, initialRows []*kv.Row)
 	return keys
 }
 
-// decodeReadResult decodes rows that are in the order of buildReadKeys, with every initial row.
-func decodeReadResult(request *jorvikv1.ReadSnapshotRequest, result txn.ReadResult) (*jorvikv1.ReadSnapshotResponse, error) {
+// decodeReadResult decodes rows that are in the order of buildReadKeys.
+func (r *Reader) decodeReadResult(
+	request *jorvikv1.ReadSnapshotRequest,
+	initialStocks []int64,
+	result txn.ReadResult,
+) (*jorvikv1.ReadSnapshotResponse, error) {
 	takeRows := func(count int) (rows []kv.Row) {
 		rows, result.Rows = result.Rows[:count], result.Rows[count:]
 		return rows
 	}
 	response := &jorvikv1.ReadSnapshotResponse{SnapshotTs: uint64(result.SnapshotTS)}
 	var errs [5]error
-	response.Items, errs[0] = decodeLedgers(takeRows(schema.LedgerKeyCount*len(request.ItemIds)), schema.Ledger.BuildItem)
-	response.Accounts, errs[1] = decodeLedgers(takeRows(schema.LedgerKeyCount*len(request.ShopperIds)), schema.Ledger.BuildAccount)
+	if response.Items, result.Rows, errs[0] = r.initialStocks.decodeItems(request.ItemIds, initialStocks, result.Rows); errs[0] != nil {
+		return nil, errs[0]
+	}
+	response.Accounts, errs[1] = decodeAccounts(takeRows(schema.LedgerKeyCount * len(request.ShopperIds)))
 	response.Coupons, errs[2] = schema.DecodeValues(takeRows(len(request.CouponCodes)), schema.DecodeCouponRow)
 	response.Orders, errs[3] = schema.DecodeValues(takeRows(len(request.OrderIds)), schema.DecodeOrderRow)
 	response.Holds, errs[4] = schema.DecodeValues(takeRows(len(request.HoldKeys)), schema.DecodeHoldRow)
@@ -199,8 +204,7 @@ func decodeReadResult(request *jorvikv1.ReadSnapshotRequest, result txn.ReadResu
 	return response, nil
 }
 
-func decodeLedgers[T any](rows []kv.Row, buildElement func(schema.Ledger) T) ([]T, error) {
-	var elements []T
+func decodeAccounts(rows []kv.Row) (accounts []*jorvikv1.Account, err error) {
 	for ledgerRows := range slices.Chunk(rows, schema.LedgerKeyCount) {
 		if ledgerRows[0].Kind == kv.RowAbsent {
 			continue
@@ -209,7 +213,7 @@ func decodeLedgers[T any](rows []kv.Row, buildElement func(schema.Ledger) T) ([]
 		if err != nil {
 			return nil, err
 		}
-		elements = append(elements, buildElement(decoded))
+		accounts = append(accounts, decoded.BuildAccount())
 	}
-	return elements, nil
+	return accounts, nil
 }

@@ -39,8 +39,8 @@ type Config struct {
 type Reader struct {
 	Config
 
-	items       itemCache
-	initialRows initialRowCache
+	items         itemCache
+	initialStocks initialStockCache
 	// Loop owns these two.
 	itemPolls     []itemPoll
 	itemsPolledAt time.Duration

@@ -2,7 +2,6 @@ package schema
 
 import (
 	"bytes"
-	"cmp"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/kv"
@@ -14,33 +13,33 @@ func ListChangingItemKeys(itemID string) kv.KeyList {
 	return kv.KeyList(nil).Append(key).Append(append(key, byte(TagAdjusted)))
 }
 
-// ItemRows builds an item again and again, and allocates only if it has changed.
-type ItemRows struct {
-	// Initial is the item's initial row.
-	Initial *kv.Row
-
-	item            *jorvikv1.Item
-	stock, adjusted int64
-	gate            []byte
+// DecodeItem fills an empty item from its existing counter and the sum of its adjustments.
+func DecodeItem(item *jorvikv1.Item, itemID string, initialStock int64, counter, adjusted *kv.Row) error {
+	gate, err := DecodeAvailability(itemID, counter.Value)
+	Ledger{itemID, counter.Counter, initialStock + adjusted.Counter, gate}.fillItem(item)
+	return err
 }
 
-// UpdateItem returns the item of an existing counter. Callers share it, and must not modify it.
-func (r *ItemRows) UpdateItem(itemID string, counter, adjusted *kv.Row) (*jorvikv1.Item, error) {
-	if r.item != nil && r.adjusted == adjusted.Counter && bytes.Equal(r.gate, counter.Value) {
-		if last := r.item; r.stock != counter.Counter {
-			r.stock, r.item = counter.Counter, &jorvikv1.Item{
-				ItemId: itemID, Stock: counter.Counter, TotalSupplied: last.TotalSupplied,
-				OpensAt: last.OpensAt, ClosesAt: last.ClosesAt, Paused: last.Paused,
-			}
+// ItemRows builds an item again and again, and allocates only if it has changed.
+type ItemRows struct {
+	item                          *jorvikv1.Item
+	initialStock, stock, adjusted int64
+	gate                          []byte
+}
+
+// GetInitialStock returns that of the last UpdateItem.
+func (r *ItemRows) GetInitialStock() (stock int64, isKnown bool) {
+	return r.initialStock, r.item != nil
+}
+
+// UpdateItem returns what DecodeItem fills. Callers share the item, and must not modify it.
+func (r *ItemRows) UpdateItem(itemID string, initialStock int64, counter, adjusted *kv.Row) (*jorvikv1.Item, error) {
+	if r.item == nil || r.stock != counter.Counter || r.adjusted != adjusted.Counter || !bytes.Equal(r.gate, counter.Value) {
+		item := new(jorvikv1.Item)
+		if err := DecodeItem(item, itemID, initialStock, counter, adjusted); err != nil {
+			return nil, err
 		}
-		return r.item, nil
+		*r = ItemRows{item, initialStock, counter.Counter, adjusted.Counter, append(r.gate[:0], counter.Value...)}
 	}
-	initial, initialErr := DecodeInitial(itemID, r.Initial.Value)
-	gate, gateErr := DecodeAvailability(itemID, counter.Value)
-	if err := cmp.Or(initialErr, gateErr); err != nil {
-		return nil, err
-	}
-	r.stock, r.adjusted, r.gate = counter.Counter, adjusted.Counter, bytes.Clone(counter.Value)
-	r.item = Ledger{itemID, counter.Counter, initial + adjusted.Counter, gate}.BuildItem()
 	return r.item, nil
 }

@@ -39,8 +39,14 @@ var (
 
 // BuildItem returns a ledger of TableStock as its message.
 func (l Ledger) BuildItem() *jorvikv1.Item {
-	return &jorvikv1.Item{ItemId: l.identifier, Stock: l.counter, TotalSupplied: l.total,
-		OpensAt: formatTime(l.gate.OpensAt), ClosesAt: formatTime(l.gate.ClosesAt), Paused: l.gate.IsPaused}
+	item := new(jorvikv1.Item)
+	l.fillItem(item)
+	return item
+}
+
+func (l Ledger) fillItem(item *jorvikv1.Item) {
+	item.ItemId, item.Stock, item.TotalSupplied = l.identifier, l.counter, l.total
+	item.OpensAt, item.ClosesAt, item.Paused = formatTime(l.gate.OpensAt), formatTime(l.gate.ClosesAt), l.gate.IsPaused
 }
 
 // BuildAccount returns a ledger of TableShopper as its message.

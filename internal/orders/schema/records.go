@@ -211,9 +211,12 @@ func (b *OrderBuffer) DecodeText(orderID, text string, versionTS keyspace.Timest
 }
 
 // DecodeOrderRow is DecodeOrder for a row of TableOrder.
-func DecodeOrderRow(row kv.Row) (*jorvikv1.Order, error) {
+func DecodeOrderRow(row kv.Row) (*jorvikv1.Order, error) { return new(OrderBuffer).DecodeRow(row) }
+
+// DecodeRow is Decode for a row of TableOrder.
+func (b *OrderBuffer) DecodeRow(row kv.Row) (*jorvikv1.Order, error) {
 	orderID, _, _ := SplitKey(row.Key)
-	return DecodeOrder(decodeOrderID(orderID), row.Value, row.CommitTS)
+	return b.Decode(decodeOrderID(orderID), row.Value, row.CommitTS)
 }
 
 // HasSameContents reports whether request would have placed order. The order of
