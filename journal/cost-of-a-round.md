@@ -44,7 +44,7 @@ to half. A batch counts for at most 128 commands, or one bulk call would put its
 
 | Change | Effect |
 |---|---|
-| `Send` copies its parts into a pooled frame and checksums it at once. The writer uses `writev`. | No allocation and one copy for a sent message, instead of an allocation and two. Sending a Raft message fell from 1.9% of the profile to under 1%. |
+| `Send` copies its parts into a pooled frame and checksums it at once. The writer uses `writev`. | No allocation and one copy for a sent message, instead of an allocation and two. Sending a Raft message fell from 1.9% of the profile to 1.4%, which now includes its checksum. |
 | The last loop to become idle wakes the writers. | One wake-up for a packet or a round of the log, not two. Not measured by itself. |
 | The log extends a frame's checksum as records are appended. | 0.2% of the profile, on the core that has the bytes. |
 | The heap profile samples every 8 MiB. | Its stack traces were 0.9%. |
