@@ -89,6 +89,7 @@ of its day; [docs/](../docs/) describes today's. [bugs/](bugs/) has one report f
 - [The store: tiered runs instead of Pebble](storage.md)
 - [The store's format 2](storage-format-2.md)
 - [The store in directory format 4](storage-format-4.md)
+- [What history costs an order](history-cost.md)
 - [The store in directory format 4](storage-format-4.md)
 - [Stores prove their identity, and survive full and failing disks](store-identity.md)
 - [Six servers on one disk](disk-bandwidth.md)

@@ -113,4 +113,3 @@ templates, and the garbage filter, the expiry and the fingerprint all need the d
 
 - A store of an earlier format reads all its blocks to load the index, until a merge has rewritten it. Meanwhile a lookup reads a block of every run.
 - A shopper with many holds has many false positives: 3% with 130. Fingerprints of 16 bits would need a fifth byte.
-- Nothing calls `View.IsReady` yet.

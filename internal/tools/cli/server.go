@@ -77,7 +77,7 @@ It never creates a cluster by itself. On SIGTERM or SIGINT it hands over its lea
 	set.StringVar(&flags.tokenFile, "token-file", "", "`file` from 'jorvik token create'; profiles then need an admin token")
 	set.Float64Var(&flags.abandonRate, "fault-abandon-rate", 0, "for fault tests: `share` of recoveries of order attempts that stop midway, and are repeated")
 	flags.clusterID.addTo(set)
-	flags.process.AddFlags(set, 50)
+	flags.process.AddFlags(set, 65)
 	flags.security.AddFlags(set)
 	requireFlags(command, "data-dir", "join")
 	return command
