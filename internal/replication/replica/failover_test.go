@@ -49,6 +49,8 @@ func TestWritesResumeAfterLeaderFailure(t *testing.T) {
 func TestPausedLeaderCausesNoSplitVote(t *testing.T) {
 	for seed := range uint64(40) {
 		c := newCluster(t, clusterOptions{seed: seed})
+		c.nodes[1].JumpClock(c.DrawDuration(0, 200*time.Millisecond)) // The wall clock sets the phase of the ticks.
+		c.RunFor(time.Second)
 		c.SetNetworkConditions(simenv.NetworkConditions{MaxDelay: 8 * time.Millisecond})
 		stopLoad := c.startLoad(10*time.Millisecond, 0)
 		c.RunFor(c.DrawDuration(300*time.Millisecond, 600*time.Millisecond))
