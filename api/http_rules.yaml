@@ -7,6 +7,9 @@ http:
     - selector: jorvik.v1.OrderService.PlaceOrder
       post: /v1/orders
       body: "*"
+    - selector: jorvik.v1.OrderService.BatchPlaceOrders
+      post: /v1/orders:batchPlace
+      body: "*"
     - selector: jorvik.v1.OrderService.ResolveOrder
       post: /v1/orders:resolve
       body: "*"

@@ -32,7 +32,7 @@ var flowRules = []struct {
 	{"floor shrinks", overloadTrace, edit{"base/flow/window.go", "w.floorCut+unusedCount+1", "0*unusedCount"}},
 	{"floor returns", "internal/base/flow/TestFloorReturnsAfterABacklog", edit{"base/flow/window.go", "w.floorCut-1", "w.floorCut"}},
 	{"floor returns only within the horizon", overloadTrace, edit{"base/flow/window.go", "latency < Horizon", "latency < MaxLatency"}},
-	{"inbox refuses", "test/sim/TestOrdersAreRefusedOutsideALoopThatHasNoTime", edit{"orders/write/place.go", "w.Coordinator.IsOverloaded()", "false"}},
+	{"inbox refuses", "test/sim/TestOrdersAreRefusedOutsideALoopThatHasNoTime", edit{"orders/write/place.go", "w.Coordinator.IsOverloaded(quota.Caller)", "false"}},
 	{"inbox yields", inboxTest, edit{"base/flow/inbox.go", " && takenCount < maxTurnKeys", ""}},
 	{"inbox shrinks", inboxTest, edit{"base/flow/inbox.go", "Store(true)", "Store(false)"}},
 	{"inbox returns", inboxTest, edit{"base/flow/inbox.go", "Store(false)", "Load()"}},

@@ -12,12 +12,13 @@
 package jorvikv1
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 )
 
 const (
@@ -594,10 +595,99 @@ func (x *PlaceOrdersResponse) GetDraining() bool {
 	return false
 }
 
+type BatchPlaceOrdersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Orders        []*PlaceOrderRequest   `protobuf:"bytes,1,rep,name=orders,proto3" json:"orders,omitempty"` // With up to 10,000 lines in all.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchPlaceOrdersRequest) Reset() {
+	*x = BatchPlaceOrdersRequest{}
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchPlaceOrdersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchPlaceOrdersRequest) ProtoMessage() {}
+
+func (x *BatchPlaceOrdersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchPlaceOrdersRequest.ProtoReflect.Descriptor instead.
+func (*BatchPlaceOrdersRequest) Descriptor() ([]byte, []int) {
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *BatchPlaceOrdersRequest) GetOrders() []*PlaceOrderRequest {
+	if x != nil {
+		return x.Orders
+	}
+	return nil
+}
+
+type BatchPlaceOrdersResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order of orders. Beyond 1 MiB of error messages, the others are empty.
+	Results       []*PlaceOrderResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchPlaceOrdersResponse) Reset() {
+	*x = BatchPlaceOrdersResponse{}
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchPlaceOrdersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchPlaceOrdersResponse) ProtoMessage() {}
+
+func (x *BatchPlaceOrdersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchPlaceOrdersResponse.ProtoReflect.Descriptor instead.
+func (*BatchPlaceOrdersResponse) Descriptor() ([]byte, []int) {
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *BatchPlaceOrdersResponse) GetResults() []*PlaceOrderResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
 type PlaceOrderResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	OrderId       string                 `protobuf:"bytes,1,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`                    // Zero-based index of the order among all orders sent on this stream.
+	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`                    // Zero-based index of the order among all orders of the stream or the batch.
 	Outcome       *Outcome               `protobuf:"bytes,3,opt,name=outcome,proto3" json:"outcome,omitempty"`                       // Set if error_code is 0.
 	ErrorCode     int32                  `protobuf:"varint,4,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"` // A gRPC status code, as for PlaceOrder.
 	ErrorMessage  string                 `protobuf:"bytes,5,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
@@ -608,7 +698,7 @@ type PlaceOrderResult struct {
 
 func (x *PlaceOrderResult) Reset() {
 	*x = PlaceOrderResult{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[6]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +710,7 @@ func (x *PlaceOrderResult) String() string {
 func (*PlaceOrderResult) ProtoMessage() {}
 
 func (x *PlaceOrderResult) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[6]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +723,7 @@ func (x *PlaceOrderResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlaceOrderResult.ProtoReflect.Descriptor instead.
 func (*PlaceOrderResult) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{6}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PlaceOrderResult) GetOrderId() string {
@@ -687,7 +777,7 @@ type ResolveOrderRequest struct {
 
 func (x *ResolveOrderRequest) Reset() {
 	*x = ResolveOrderRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[7]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +789,7 @@ func (x *ResolveOrderRequest) String() string {
 func (*ResolveOrderRequest) ProtoMessage() {}
 
 func (x *ResolveOrderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[7]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +802,7 @@ func (x *ResolveOrderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveOrderRequest.ProtoReflect.Descriptor instead.
 func (*ResolveOrderRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{7}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ResolveOrderRequest) GetOrderId() string {
@@ -732,7 +822,7 @@ type ResolveOrderResponse struct {
 
 func (x *ResolveOrderResponse) Reset() {
 	*x = ResolveOrderResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[8]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +834,7 @@ func (x *ResolveOrderResponse) String() string {
 func (*ResolveOrderResponse) ProtoMessage() {}
 
 func (x *ResolveOrderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[8]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +847,7 @@ func (x *ResolveOrderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveOrderResponse.ProtoReflect.Descriptor instead.
 func (*ResolveOrderResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{8}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ResolveOrderResponse) GetOutcome() *Outcome {
@@ -783,7 +873,7 @@ type GetOutcomeRequest struct {
 
 func (x *GetOutcomeRequest) Reset() {
 	*x = GetOutcomeRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[9]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +885,7 @@ func (x *GetOutcomeRequest) String() string {
 func (*GetOutcomeRequest) ProtoMessage() {}
 
 func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[9]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +898,7 @@ func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*GetOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{9}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetOutcomeRequest) GetOrderId() string {
@@ -828,7 +918,7 @@ type GetOutcomeResponse struct {
 
 func (x *GetOutcomeResponse) Reset() {
 	*x = GetOutcomeResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[10]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +930,7 @@ func (x *GetOutcomeResponse) String() string {
 func (*GetOutcomeResponse) ProtoMessage() {}
 
 func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[10]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +943,7 @@ func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeResponse.ProtoReflect.Descriptor instead.
 func (*GetOutcomeResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{10}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetOutcomeResponse) GetOutcome() *Outcome {
@@ -893,7 +983,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[11]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +995,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[11]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +1008,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{11}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Order) GetOrderId() string {
@@ -1036,7 +1126,7 @@ type ReturnedLine struct {
 
 func (x *ReturnedLine) Reset() {
 	*x = ReturnedLine{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[12]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1138,7 @@ func (x *ReturnedLine) String() string {
 func (*ReturnedLine) ProtoMessage() {}
 
 func (x *ReturnedLine) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[12]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1151,7 @@ func (x *ReturnedLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReturnedLine.ProtoReflect.Descriptor instead.
 func (*ReturnedLine) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{12}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReturnedLine) GetItemId() string {
@@ -1092,7 +1182,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[13]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1194,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[13]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1207,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{13}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Item) GetItemId() string {
@@ -1173,7 +1263,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[14]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1275,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[14]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1288,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{14}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Account) GetShopperId() string {
@@ -1232,7 +1322,7 @@ type Coupon struct {
 
 func (x *Coupon) Reset() {
 	*x = Coupon{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[15]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1334,7 @@ func (x *Coupon) String() string {
 func (*Coupon) ProtoMessage() {}
 
 func (x *Coupon) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[15]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1347,7 @@ func (x *Coupon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coupon.ProtoReflect.Descriptor instead.
 func (*Coupon) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{15}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Coupon) GetCouponCode() string {
@@ -1284,7 +1374,7 @@ type HoldKey struct {
 
 func (x *HoldKey) Reset() {
 	*x = HoldKey{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[16]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1386,7 @@ func (x *HoldKey) String() string {
 func (*HoldKey) ProtoMessage() {}
 
 func (x *HoldKey) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[16]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1399,7 @@ func (x *HoldKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldKey.ProtoReflect.Descriptor instead.
 func (*HoldKey) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{16}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HoldKey) GetShopperId() string {
@@ -1338,7 +1428,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[17]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1440,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[17]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1453,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{17}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Hold) GetShopperId() string {
@@ -1403,7 +1493,7 @@ type CaptureOrderRequest struct {
 
 func (x *CaptureOrderRequest) Reset() {
 	*x = CaptureOrderRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[18]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1415,7 +1505,7 @@ func (x *CaptureOrderRequest) String() string {
 func (*CaptureOrderRequest) ProtoMessage() {}
 
 func (x *CaptureOrderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[18]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +1518,7 @@ func (x *CaptureOrderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptureOrderRequest.ProtoReflect.Descriptor instead.
 func (*CaptureOrderRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{18}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CaptureOrderRequest) GetOrderId() string {
@@ -1447,7 +1537,7 @@ type CaptureOrderResponse struct {
 
 func (x *CaptureOrderResponse) Reset() {
 	*x = CaptureOrderResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[19]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1549,7 @@ func (x *CaptureOrderResponse) String() string {
 func (*CaptureOrderResponse) ProtoMessage() {}
 
 func (x *CaptureOrderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[19]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1562,7 @@ func (x *CaptureOrderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptureOrderResponse.ProtoReflect.Descriptor instead.
 func (*CaptureOrderResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{19}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CaptureOrderResponse) GetOrder() *Order {
@@ -1491,7 +1581,7 @@ type CancelOrderRequest struct {
 
 func (x *CancelOrderRequest) Reset() {
 	*x = CancelOrderRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[20]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1593,7 @@ func (x *CancelOrderRequest) String() string {
 func (*CancelOrderRequest) ProtoMessage() {}
 
 func (x *CancelOrderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[20]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1606,7 @@ func (x *CancelOrderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelOrderRequest.ProtoReflect.Descriptor instead.
 func (*CancelOrderRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{20}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CancelOrderRequest) GetOrderId() string {
@@ -1538,7 +1628,7 @@ type RefundOrderRequest struct {
 
 func (x *RefundOrderRequest) Reset() {
 	*x = RefundOrderRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[21]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1550,7 +1640,7 @@ func (x *RefundOrderRequest) String() string {
 func (*RefundOrderRequest) ProtoMessage() {}
 
 func (x *RefundOrderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[21]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1563,7 +1653,7 @@ func (x *RefundOrderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefundOrderRequest.ProtoReflect.Descriptor instead.
 func (*RefundOrderRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{21}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RefundOrderRequest) GetRequestId() string {
@@ -1604,7 +1694,7 @@ type RefundOrderResponse struct {
 
 func (x *RefundOrderResponse) Reset() {
 	*x = RefundOrderResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[22]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1706,7 @@ func (x *RefundOrderResponse) String() string {
 func (*RefundOrderResponse) ProtoMessage() {}
 
 func (x *RefundOrderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[22]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1719,7 @@ func (x *RefundOrderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefundOrderResponse.ProtoReflect.Descriptor instead.
 func (*RefundOrderResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{22}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RefundOrderResponse) GetOrder() *Order {
@@ -1656,7 +1746,7 @@ type CancelOrderResponse struct {
 
 func (x *CancelOrderResponse) Reset() {
 	*x = CancelOrderResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[23]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1758,7 @@ func (x *CancelOrderResponse) String() string {
 func (*CancelOrderResponse) ProtoMessage() {}
 
 func (x *CancelOrderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[23]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1771,7 @@ func (x *CancelOrderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelOrderResponse.ProtoReflect.Descriptor instead.
 func (*CancelOrderResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{23}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CancelOrderResponse) GetOrder() *Order {
@@ -1709,7 +1799,7 @@ type BatchCaptureOrdersRequest struct {
 
 func (x *BatchCaptureOrdersRequest) Reset() {
 	*x = BatchCaptureOrdersRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[24]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1721,7 +1811,7 @@ func (x *BatchCaptureOrdersRequest) String() string {
 func (*BatchCaptureOrdersRequest) ProtoMessage() {}
 
 func (x *BatchCaptureOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[24]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1734,7 +1824,7 @@ func (x *BatchCaptureOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchCaptureOrdersRequest.ProtoReflect.Descriptor instead.
 func (*BatchCaptureOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{24}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *BatchCaptureOrdersRequest) GetOrderIds() []string {
@@ -1760,7 +1850,7 @@ type BatchCaptureOrdersResponse struct {
 
 func (x *BatchCaptureOrdersResponse) Reset() {
 	*x = BatchCaptureOrdersResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[25]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1772,7 +1862,7 @@ func (x *BatchCaptureOrdersResponse) String() string {
 func (*BatchCaptureOrdersResponse) ProtoMessage() {}
 
 func (x *BatchCaptureOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[25]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1785,7 +1875,7 @@ func (x *BatchCaptureOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchCaptureOrdersResponse.ProtoReflect.Descriptor instead.
 func (*BatchCaptureOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{25}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *BatchCaptureOrdersResponse) GetResults() []*BatchResult {
@@ -1805,7 +1895,7 @@ type BatchCancelOrdersRequest struct {
 
 func (x *BatchCancelOrdersRequest) Reset() {
 	*x = BatchCancelOrdersRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[26]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +1907,7 @@ func (x *BatchCancelOrdersRequest) String() string {
 func (*BatchCancelOrdersRequest) ProtoMessage() {}
 
 func (x *BatchCancelOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[26]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +1920,7 @@ func (x *BatchCancelOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchCancelOrdersRequest.ProtoReflect.Descriptor instead.
 func (*BatchCancelOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{26}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *BatchCancelOrdersRequest) GetOrderIds() []string {
@@ -1856,7 +1946,7 @@ type BatchCancelOrdersResponse struct {
 
 func (x *BatchCancelOrdersResponse) Reset() {
 	*x = BatchCancelOrdersResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[27]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1868,7 +1958,7 @@ func (x *BatchCancelOrdersResponse) String() string {
 func (*BatchCancelOrdersResponse) ProtoMessage() {}
 
 func (x *BatchCancelOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[27]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1881,7 +1971,7 @@ func (x *BatchCancelOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchCancelOrdersResponse.ProtoReflect.Descriptor instead.
 func (*BatchCancelOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{27}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BatchCancelOrdersResponse) GetResults() []*BatchResult {
@@ -1905,7 +1995,7 @@ type BatchResult struct {
 
 func (x *BatchResult) Reset() {
 	*x = BatchResult{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[28]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1917,7 +2007,7 @@ func (x *BatchResult) String() string {
 func (*BatchResult) ProtoMessage() {}
 
 func (x *BatchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[28]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1930,7 +2020,7 @@ func (x *BatchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResult.ProtoReflect.Descriptor instead.
 func (*BatchResult) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{28}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *BatchResult) GetOrderId() string {
@@ -1992,7 +2082,7 @@ type ReadSnapshotRequest struct {
 
 func (x *ReadSnapshotRequest) Reset() {
 	*x = ReadSnapshotRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[29]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +2094,7 @@ func (x *ReadSnapshotRequest) String() string {
 func (*ReadSnapshotRequest) ProtoMessage() {}
 
 func (x *ReadSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[29]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2017,7 +2107,7 @@ func (x *ReadSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*ReadSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{29}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReadSnapshotRequest) GetSnapshotTs() uint64 {
@@ -2077,7 +2167,7 @@ type ReadSnapshotResponse struct {
 
 func (x *ReadSnapshotResponse) Reset() {
 	*x = ReadSnapshotResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[30]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2089,7 +2179,7 @@ func (x *ReadSnapshotResponse) String() string {
 func (*ReadSnapshotResponse) ProtoMessage() {}
 
 func (x *ReadSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[30]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2102,7 +2192,7 @@ func (x *ReadSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*ReadSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{30}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReadSnapshotResponse) GetSnapshotTs() uint64 {
@@ -2157,7 +2247,7 @@ type GetOrderRequest struct {
 
 func (x *GetOrderRequest) Reset() {
 	*x = GetOrderRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[31]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2169,7 +2259,7 @@ func (x *GetOrderRequest) String() string {
 func (*GetOrderRequest) ProtoMessage() {}
 
 func (x *GetOrderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[31]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2182,7 +2272,7 @@ func (x *GetOrderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderRequest.ProtoReflect.Descriptor instead.
 func (*GetOrderRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{31}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetOrderRequest) GetOrderId() string {
@@ -2211,7 +2301,7 @@ type GetItemRequest struct {
 
 func (x *GetItemRequest) Reset() {
 	*x = GetItemRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[32]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2223,7 +2313,7 @@ func (x *GetItemRequest) String() string {
 func (*GetItemRequest) ProtoMessage() {}
 
 func (x *GetItemRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[32]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2236,7 +2326,7 @@ func (x *GetItemRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetItemRequest.ProtoReflect.Descriptor instead.
 func (*GetItemRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{32}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetItemRequest) GetItemId() string {
@@ -2274,7 +2364,7 @@ type BatchGetItemsRequest struct {
 
 func (x *BatchGetItemsRequest) Reset() {
 	*x = BatchGetItemsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[33]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2376,7 @@ func (x *BatchGetItemsRequest) String() string {
 func (*BatchGetItemsRequest) ProtoMessage() {}
 
 func (x *BatchGetItemsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[33]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2389,7 @@ func (x *BatchGetItemsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchGetItemsRequest.ProtoReflect.Descriptor instead.
 func (*BatchGetItemsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{33}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *BatchGetItemsRequest) GetItemIds() []string {
@@ -2333,7 +2423,7 @@ type BatchGetItemsResponse struct {
 
 func (x *BatchGetItemsResponse) Reset() {
 	*x = BatchGetItemsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[34]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2345,7 +2435,7 @@ func (x *BatchGetItemsResponse) String() string {
 func (*BatchGetItemsResponse) ProtoMessage() {}
 
 func (x *BatchGetItemsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[34]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2358,7 +2448,7 @@ func (x *BatchGetItemsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchGetItemsResponse.ProtoReflect.Descriptor instead.
 func (*BatchGetItemsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{34}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *BatchGetItemsResponse) GetItems() []*Item {
@@ -2384,7 +2474,7 @@ type WatchItemsRequest struct {
 
 func (x *WatchItemsRequest) Reset() {
 	*x = WatchItemsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[35]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2396,7 +2486,7 @@ func (x *WatchItemsRequest) String() string {
 func (*WatchItemsRequest) ProtoMessage() {}
 
 func (x *WatchItemsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[35]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2409,7 +2499,7 @@ func (x *WatchItemsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchItemsRequest.ProtoReflect.Descriptor instead.
 func (*WatchItemsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{35}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *WatchItemsRequest) GetItemIds() []string {
@@ -2429,7 +2519,7 @@ type WatchItemsResponse struct {
 
 func (x *WatchItemsResponse) Reset() {
 	*x = WatchItemsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[36]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2441,7 +2531,7 @@ func (x *WatchItemsResponse) String() string {
 func (*WatchItemsResponse) ProtoMessage() {}
 
 func (x *WatchItemsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[36]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2454,7 +2544,7 @@ func (x *WatchItemsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchItemsResponse.ProtoReflect.Descriptor instead.
 func (*WatchItemsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{36}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *WatchItemsResponse) GetItems() []*Item {
@@ -2495,7 +2585,7 @@ type ListOrdersRequest struct {
 
 func (x *ListOrdersRequest) Reset() {
 	*x = ListOrdersRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[37]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2507,7 +2597,7 @@ func (x *ListOrdersRequest) String() string {
 func (*ListOrdersRequest) ProtoMessage() {}
 
 func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[37]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2520,7 +2610,7 @@ func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersRequest.ProtoReflect.Descriptor instead.
 func (*ListOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{37}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListOrdersRequest) GetSnapshotTs() uint64 {
@@ -2611,7 +2701,7 @@ type ListOrdersResponse struct {
 
 func (x *ListOrdersResponse) Reset() {
 	*x = ListOrdersResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[38]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2623,7 +2713,7 @@ func (x *ListOrdersResponse) String() string {
 func (*ListOrdersResponse) ProtoMessage() {}
 
 func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[38]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2636,7 +2726,7 @@ func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
 func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{38}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListOrdersResponse) GetSnapshotTs() uint64 {
@@ -2680,7 +2770,7 @@ type WatchOrdersRequest struct {
 
 func (x *WatchOrdersRequest) Reset() {
 	*x = WatchOrdersRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[39]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2692,7 +2782,7 @@ func (x *WatchOrdersRequest) String() string {
 func (*WatchOrdersRequest) ProtoMessage() {}
 
 func (x *WatchOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[39]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2705,7 +2795,7 @@ func (x *WatchOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOrdersRequest.ProtoReflect.Descriptor instead.
 func (*WatchOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{39}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *WatchOrdersRequest) GetAfterTs() uint64 {
@@ -2754,7 +2844,7 @@ type WatchOrdersResponse struct {
 
 func (x *WatchOrdersResponse) Reset() {
 	*x = WatchOrdersResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[40]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2766,7 +2856,7 @@ func (x *WatchOrdersResponse) String() string {
 func (*WatchOrdersResponse) ProtoMessage() {}
 
 func (x *WatchOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[40]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2779,7 +2869,7 @@ func (x *WatchOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOrdersResponse.ProtoReflect.Descriptor instead.
 func (*WatchOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{40}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *WatchOrdersResponse) GetOrders() []*Order {
@@ -2816,7 +2906,7 @@ type ListHoldsRequest struct {
 
 func (x *ListHoldsRequest) Reset() {
 	*x = ListHoldsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[41]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2828,7 +2918,7 @@ func (x *ListHoldsRequest) String() string {
 func (*ListHoldsRequest) ProtoMessage() {}
 
 func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[41]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2841,7 +2931,7 @@ func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{41}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListHoldsRequest) GetSnapshotTs() uint64 {
@@ -2890,7 +2980,7 @@ type ListHoldsResponse struct {
 
 func (x *ListHoldsResponse) Reset() {
 	*x = ListHoldsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[42]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2902,7 +2992,7 @@ func (x *ListHoldsResponse) String() string {
 func (*ListHoldsResponse) ProtoMessage() {}
 
 func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[42]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2915,7 +3005,7 @@ func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsResponse.ProtoReflect.Descriptor instead.
 func (*ListHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{42}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListHoldsResponse) GetSnapshotTs() uint64 {
@@ -2952,7 +3042,7 @@ type ListItemsRequest struct {
 
 func (x *ListItemsRequest) Reset() {
 	*x = ListItemsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[43]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2964,7 +3054,7 @@ func (x *ListItemsRequest) String() string {
 func (*ListItemsRequest) ProtoMessage() {}
 
 func (x *ListItemsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[43]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2977,7 +3067,7 @@ func (x *ListItemsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListItemsRequest.ProtoReflect.Descriptor instead.
 func (*ListItemsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{43}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListItemsRequest) GetSnapshotTs() uint64 {
@@ -3026,7 +3116,7 @@ type ListItemsResponse struct {
 
 func (x *ListItemsResponse) Reset() {
 	*x = ListItemsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[44]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3038,7 +3128,7 @@ func (x *ListItemsResponse) String() string {
 func (*ListItemsResponse) ProtoMessage() {}
 
 func (x *ListItemsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[44]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3051,7 +3141,7 @@ func (x *ListItemsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListItemsResponse.ProtoReflect.Descriptor instead.
 func (*ListItemsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{44}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListItemsResponse) GetSnapshotTs() uint64 {
@@ -3088,7 +3178,7 @@ type ListAccountsRequest struct {
 
 func (x *ListAccountsRequest) Reset() {
 	*x = ListAccountsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[45]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3100,7 +3190,7 @@ func (x *ListAccountsRequest) String() string {
 func (*ListAccountsRequest) ProtoMessage() {}
 
 func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[45]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3113,7 +3203,7 @@ func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{45}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListAccountsRequest) GetSnapshotTs() uint64 {
@@ -3162,7 +3252,7 @@ type ListAccountsResponse struct {
 
 func (x *ListAccountsResponse) Reset() {
 	*x = ListAccountsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[46]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3174,7 +3264,7 @@ func (x *ListAccountsResponse) String() string {
 func (*ListAccountsResponse) ProtoMessage() {}
 
 func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[46]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3187,7 +3277,7 @@ func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{46}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListAccountsResponse) GetSnapshotTs() uint64 {
@@ -3224,7 +3314,7 @@ type ListCouponsRequest struct {
 
 func (x *ListCouponsRequest) Reset() {
 	*x = ListCouponsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[47]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3236,7 +3326,7 @@ func (x *ListCouponsRequest) String() string {
 func (*ListCouponsRequest) ProtoMessage() {}
 
 func (x *ListCouponsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[47]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3249,7 +3339,7 @@ func (x *ListCouponsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCouponsRequest.ProtoReflect.Descriptor instead.
 func (*ListCouponsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{47}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListCouponsRequest) GetSnapshotTs() uint64 {
@@ -3298,7 +3388,7 @@ type ListCouponsResponse struct {
 
 func (x *ListCouponsResponse) Reset() {
 	*x = ListCouponsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[48]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3310,7 +3400,7 @@ func (x *ListCouponsResponse) String() string {
 func (*ListCouponsResponse) ProtoMessage() {}
 
 func (x *ListCouponsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[48]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3323,7 +3413,7 @@ func (x *ListCouponsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCouponsResponse.ProtoReflect.Descriptor instead.
 func (*ListCouponsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{48}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListCouponsResponse) GetSnapshotTs() uint64 {
@@ -3356,7 +3446,7 @@ type CreateItemsRequest struct {
 
 func (x *CreateItemsRequest) Reset() {
 	*x = CreateItemsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[49]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3368,7 +3458,7 @@ func (x *CreateItemsRequest) String() string {
 func (*CreateItemsRequest) ProtoMessage() {}
 
 func (x *CreateItemsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[49]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3381,7 +3471,7 @@ func (x *CreateItemsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateItemsRequest.ProtoReflect.Descriptor instead.
 func (*CreateItemsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{49}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *CreateItemsRequest) GetItems() []*Item {
@@ -3400,7 +3490,7 @@ type CreateItemsResponse struct {
 
 func (x *CreateItemsResponse) Reset() {
 	*x = CreateItemsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[50]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3412,7 +3502,7 @@ func (x *CreateItemsResponse) String() string {
 func (*CreateItemsResponse) ProtoMessage() {}
 
 func (x *CreateItemsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[50]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3425,7 +3515,7 @@ func (x *CreateItemsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateItemsResponse.ProtoReflect.Descriptor instead.
 func (*CreateItemsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{50}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *CreateItemsResponse) GetExistingItemIds() []string {
@@ -3444,7 +3534,7 @@ type CreateAccountsRequest struct {
 
 func (x *CreateAccountsRequest) Reset() {
 	*x = CreateAccountsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[51]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3456,7 +3546,7 @@ func (x *CreateAccountsRequest) String() string {
 func (*CreateAccountsRequest) ProtoMessage() {}
 
 func (x *CreateAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[51]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3469,7 +3559,7 @@ func (x *CreateAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateAccountsRequest.ProtoReflect.Descriptor instead.
 func (*CreateAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{51}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *CreateAccountsRequest) GetAccounts() []*Account {
@@ -3488,7 +3578,7 @@ type CreateAccountsResponse struct {
 
 func (x *CreateAccountsResponse) Reset() {
 	*x = CreateAccountsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[52]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3500,7 +3590,7 @@ func (x *CreateAccountsResponse) String() string {
 func (*CreateAccountsResponse) ProtoMessage() {}
 
 func (x *CreateAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[52]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3513,7 +3603,7 @@ func (x *CreateAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateAccountsResponse.ProtoReflect.Descriptor instead.
 func (*CreateAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{52}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *CreateAccountsResponse) GetExistingShopperIds() []string {
@@ -3532,7 +3622,7 @@ type CreateCouponsRequest struct {
 
 func (x *CreateCouponsRequest) Reset() {
 	*x = CreateCouponsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[53]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3544,7 +3634,7 @@ func (x *CreateCouponsRequest) String() string {
 func (*CreateCouponsRequest) ProtoMessage() {}
 
 func (x *CreateCouponsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[53]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3557,7 +3647,7 @@ func (x *CreateCouponsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateCouponsRequest.ProtoReflect.Descriptor instead.
 func (*CreateCouponsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{53}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *CreateCouponsRequest) GetCouponCodes() []string {
@@ -3576,7 +3666,7 @@ type CreateCouponsResponse struct {
 
 func (x *CreateCouponsResponse) Reset() {
 	*x = CreateCouponsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[54]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3588,7 +3678,7 @@ func (x *CreateCouponsResponse) String() string {
 func (*CreateCouponsResponse) ProtoMessage() {}
 
 func (x *CreateCouponsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[54]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3601,7 +3691,7 @@ func (x *CreateCouponsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateCouponsResponse.ProtoReflect.Descriptor instead.
 func (*CreateCouponsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{54}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *CreateCouponsResponse) GetExistingCouponCodes() []string {
@@ -3622,7 +3712,7 @@ type AdjustStockRequest struct {
 
 func (x *AdjustStockRequest) Reset() {
 	*x = AdjustStockRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[55]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3634,7 +3724,7 @@ func (x *AdjustStockRequest) String() string {
 func (*AdjustStockRequest) ProtoMessage() {}
 
 func (x *AdjustStockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[55]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3647,7 +3737,7 @@ func (x *AdjustStockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustStockRequest.ProtoReflect.Descriptor instead.
 func (*AdjustStockRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{55}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *AdjustStockRequest) GetRequestId() string {
@@ -3680,7 +3770,7 @@ type AdjustStockResponse struct {
 
 func (x *AdjustStockResponse) Reset() {
 	*x = AdjustStockResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[56]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3692,7 +3782,7 @@ func (x *AdjustStockResponse) String() string {
 func (*AdjustStockResponse) ProtoMessage() {}
 
 func (x *AdjustStockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[56]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3705,7 +3795,7 @@ func (x *AdjustStockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustStockResponse.ProtoReflect.Descriptor instead.
 func (*AdjustStockResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{56}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *AdjustStockResponse) GetCommitTs() uint64 {
@@ -3731,7 +3821,7 @@ type SetAvailabilityRequest struct {
 
 func (x *SetAvailabilityRequest) Reset() {
 	*x = SetAvailabilityRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[57]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3743,7 +3833,7 @@ func (x *SetAvailabilityRequest) String() string {
 func (*SetAvailabilityRequest) ProtoMessage() {}
 
 func (x *SetAvailabilityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[57]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3756,7 +3846,7 @@ func (x *SetAvailabilityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAvailabilityRequest.ProtoReflect.Descriptor instead.
 func (*SetAvailabilityRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{57}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *SetAvailabilityRequest) GetRequestId() string {
@@ -3817,7 +3907,7 @@ type SetAvailabilityResponse struct {
 
 func (x *SetAvailabilityResponse) Reset() {
 	*x = SetAvailabilityResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[58]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3829,7 +3919,7 @@ func (x *SetAvailabilityResponse) String() string {
 func (*SetAvailabilityResponse) ProtoMessage() {}
 
 func (x *SetAvailabilityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[58]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3842,7 +3932,7 @@ func (x *SetAvailabilityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAvailabilityResponse.ProtoReflect.Descriptor instead.
 func (*SetAvailabilityResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{58}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *SetAvailabilityResponse) GetCommitTs() uint64 {
@@ -3863,7 +3953,7 @@ type AdjustBalanceRequest struct {
 
 func (x *AdjustBalanceRequest) Reset() {
 	*x = AdjustBalanceRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[59]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3875,7 +3965,7 @@ func (x *AdjustBalanceRequest) String() string {
 func (*AdjustBalanceRequest) ProtoMessage() {}
 
 func (x *AdjustBalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[59]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3888,7 +3978,7 @@ func (x *AdjustBalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustBalanceRequest.ProtoReflect.Descriptor instead.
 func (*AdjustBalanceRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{59}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *AdjustBalanceRequest) GetRequestId() string {
@@ -3921,7 +4011,7 @@ type AdjustBalanceResponse struct {
 
 func (x *AdjustBalanceResponse) Reset() {
 	*x = AdjustBalanceResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[60]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3933,7 +4023,7 @@ func (x *AdjustBalanceResponse) String() string {
 func (*AdjustBalanceResponse) ProtoMessage() {}
 
 func (x *AdjustBalanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[60]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3946,7 +4036,7 @@ func (x *AdjustBalanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustBalanceResponse.ProtoReflect.Descriptor instead.
 func (*AdjustBalanceResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{60}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *AdjustBalanceResponse) GetCommitTs() uint64 {
@@ -3988,7 +4078,11 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\x06orders\x18\x01 \x03(\v2\x1c.jorvik.v1.PlaceOrderRequestR\x06orders\"h\n" +
 	"\x13PlaceOrdersResponse\x125\n" +
 	"\aresults\x18\x01 \x03(\v2\x1b.jorvik.v1.PlaceOrderResultR\aresults\x12\x1a\n" +
-	"\bdraining\x18\x02 \x01(\bR\bdraining\"\xe8\x01\n" +
+	"\bdraining\x18\x02 \x01(\bR\bdraining\"O\n" +
+	"\x17BatchPlaceOrdersRequest\x124\n" +
+	"\x06orders\x18\x01 \x03(\v2\x1c.jorvik.v1.PlaceOrderRequestR\x06orders\"Q\n" +
+	"\x18BatchPlaceOrdersResponse\x125\n" +
+	"\aresults\x18\x01 \x03(\v2\x1b.jorvik.v1.PlaceOrderResultR\aresults\"\xe8\x01\n" +
 	"\x10PlaceOrderResult\x12\x19\n" +
 	"\border_id\x18\x01 \x01(\tR\aorderId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12,\n" +
@@ -4279,11 +4373,12 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\x10ORDER_STATE_HELD\x10\x01\x12\x18\n" +
 	"\x14ORDER_STATE_CAPTURED\x10\x02\x12\x19\n" +
 	"\x15ORDER_STATE_CANCELLED\x10\x03\x12\x17\n" +
-	"\x13ORDER_STATE_EXPIRED\x10\x042\xe5\b\n" +
+	"\x13ORDER_STATE_EXPIRED\x10\x042\xc2\t\n" +
 	"\fOrderService\x12I\n" +
 	"\n" +
 	"PlaceOrder\x12\x1c.jorvik.v1.PlaceOrderRequest\x1a\x1d.jorvik.v1.PlaceOrderResponse\x12P\n" +
-	"\vPlaceOrders\x12\x1d.jorvik.v1.PlaceOrdersRequest\x1a\x1e.jorvik.v1.PlaceOrdersResponse(\x010\x01\x12O\n" +
+	"\vPlaceOrders\x12\x1d.jorvik.v1.PlaceOrdersRequest\x1a\x1e.jorvik.v1.PlaceOrdersResponse(\x010\x01\x12[\n" +
+	"\x10BatchPlaceOrders\x12\".jorvik.v1.BatchPlaceOrdersRequest\x1a#.jorvik.v1.BatchPlaceOrdersResponse\x12O\n" +
 	"\fResolveOrder\x12\x1e.jorvik.v1.ResolveOrderRequest\x1a\x1f.jorvik.v1.ResolveOrderResponse\x12I\n" +
 	"\n" +
 	"GetOutcome\x12\x1c.jorvik.v1.GetOutcomeRequest\x1a\x1d.jorvik.v1.GetOutcomeResponse\x12O\n" +
@@ -4326,7 +4421,7 @@ func file_jorvik_v1_order_store_proto_rawDescGZIP() []byte {
 }
 
 var file_jorvik_v1_order_store_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_jorvik_v1_order_store_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
+var file_jorvik_v1_order_store_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
 var file_jorvik_v1_order_store_proto_goTypes = []any{
 	(OutcomeStatus)(0),                 // 0: jorvik.v1.OutcomeStatus
 	(RejectReason)(0),                  // 1: jorvik.v1.RejectReason
@@ -4337,62 +4432,64 @@ var file_jorvik_v1_order_store_proto_goTypes = []any{
 	(*Outcome)(nil),                    // 6: jorvik.v1.Outcome
 	(*PlaceOrdersRequest)(nil),         // 7: jorvik.v1.PlaceOrdersRequest
 	(*PlaceOrdersResponse)(nil),        // 8: jorvik.v1.PlaceOrdersResponse
-	(*PlaceOrderResult)(nil),           // 9: jorvik.v1.PlaceOrderResult
-	(*ResolveOrderRequest)(nil),        // 10: jorvik.v1.ResolveOrderRequest
-	(*ResolveOrderResponse)(nil),       // 11: jorvik.v1.ResolveOrderResponse
-	(*GetOutcomeRequest)(nil),          // 12: jorvik.v1.GetOutcomeRequest
-	(*GetOutcomeResponse)(nil),         // 13: jorvik.v1.GetOutcomeResponse
-	(*Order)(nil),                      // 14: jorvik.v1.Order
-	(*ReturnedLine)(nil),               // 15: jorvik.v1.ReturnedLine
-	(*Item)(nil),                       // 16: jorvik.v1.Item
-	(*Account)(nil),                    // 17: jorvik.v1.Account
-	(*Coupon)(nil),                     // 18: jorvik.v1.Coupon
-	(*HoldKey)(nil),                    // 19: jorvik.v1.HoldKey
-	(*Hold)(nil),                       // 20: jorvik.v1.Hold
-	(*CaptureOrderRequest)(nil),        // 21: jorvik.v1.CaptureOrderRequest
-	(*CaptureOrderResponse)(nil),       // 22: jorvik.v1.CaptureOrderResponse
-	(*CancelOrderRequest)(nil),         // 23: jorvik.v1.CancelOrderRequest
-	(*RefundOrderRequest)(nil),         // 24: jorvik.v1.RefundOrderRequest
-	(*RefundOrderResponse)(nil),        // 25: jorvik.v1.RefundOrderResponse
-	(*CancelOrderResponse)(nil),        // 26: jorvik.v1.CancelOrderResponse
-	(*BatchCaptureOrdersRequest)(nil),  // 27: jorvik.v1.BatchCaptureOrdersRequest
-	(*BatchCaptureOrdersResponse)(nil), // 28: jorvik.v1.BatchCaptureOrdersResponse
-	(*BatchCancelOrdersRequest)(nil),   // 29: jorvik.v1.BatchCancelOrdersRequest
-	(*BatchCancelOrdersResponse)(nil),  // 30: jorvik.v1.BatchCancelOrdersResponse
-	(*BatchResult)(nil),                // 31: jorvik.v1.BatchResult
-	(*ReadSnapshotRequest)(nil),        // 32: jorvik.v1.ReadSnapshotRequest
-	(*ReadSnapshotResponse)(nil),       // 33: jorvik.v1.ReadSnapshotResponse
-	(*GetOrderRequest)(nil),            // 34: jorvik.v1.GetOrderRequest
-	(*GetItemRequest)(nil),             // 35: jorvik.v1.GetItemRequest
-	(*BatchGetItemsRequest)(nil),       // 36: jorvik.v1.BatchGetItemsRequest
-	(*BatchGetItemsResponse)(nil),      // 37: jorvik.v1.BatchGetItemsResponse
-	(*WatchItemsRequest)(nil),          // 38: jorvik.v1.WatchItemsRequest
-	(*WatchItemsResponse)(nil),         // 39: jorvik.v1.WatchItemsResponse
-	(*ListOrdersRequest)(nil),          // 40: jorvik.v1.ListOrdersRequest
-	(*ListOrdersResponse)(nil),         // 41: jorvik.v1.ListOrdersResponse
-	(*WatchOrdersRequest)(nil),         // 42: jorvik.v1.WatchOrdersRequest
-	(*WatchOrdersResponse)(nil),        // 43: jorvik.v1.WatchOrdersResponse
-	(*ListHoldsRequest)(nil),           // 44: jorvik.v1.ListHoldsRequest
-	(*ListHoldsResponse)(nil),          // 45: jorvik.v1.ListHoldsResponse
-	(*ListItemsRequest)(nil),           // 46: jorvik.v1.ListItemsRequest
-	(*ListItemsResponse)(nil),          // 47: jorvik.v1.ListItemsResponse
-	(*ListAccountsRequest)(nil),        // 48: jorvik.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),       // 49: jorvik.v1.ListAccountsResponse
-	(*ListCouponsRequest)(nil),         // 50: jorvik.v1.ListCouponsRequest
-	(*ListCouponsResponse)(nil),        // 51: jorvik.v1.ListCouponsResponse
-	(*CreateItemsRequest)(nil),         // 52: jorvik.v1.CreateItemsRequest
-	(*CreateItemsResponse)(nil),        // 53: jorvik.v1.CreateItemsResponse
-	(*CreateAccountsRequest)(nil),      // 54: jorvik.v1.CreateAccountsRequest
-	(*CreateAccountsResponse)(nil),     // 55: jorvik.v1.CreateAccountsResponse
-	(*CreateCouponsRequest)(nil),       // 56: jorvik.v1.CreateCouponsRequest
-	(*CreateCouponsResponse)(nil),      // 57: jorvik.v1.CreateCouponsResponse
-	(*AdjustStockRequest)(nil),         // 58: jorvik.v1.AdjustStockRequest
-	(*AdjustStockResponse)(nil),        // 59: jorvik.v1.AdjustStockResponse
-	(*SetAvailabilityRequest)(nil),     // 60: jorvik.v1.SetAvailabilityRequest
-	(*SetAvailabilityResponse)(nil),    // 61: jorvik.v1.SetAvailabilityResponse
-	(*AdjustBalanceRequest)(nil),       // 62: jorvik.v1.AdjustBalanceRequest
-	(*AdjustBalanceResponse)(nil),      // 63: jorvik.v1.AdjustBalanceResponse
-	(*timestamppb.Timestamp)(nil),      // 64: google.protobuf.Timestamp
+	(*BatchPlaceOrdersRequest)(nil),    // 9: jorvik.v1.BatchPlaceOrdersRequest
+	(*BatchPlaceOrdersResponse)(nil),   // 10: jorvik.v1.BatchPlaceOrdersResponse
+	(*PlaceOrderResult)(nil),           // 11: jorvik.v1.PlaceOrderResult
+	(*ResolveOrderRequest)(nil),        // 12: jorvik.v1.ResolveOrderRequest
+	(*ResolveOrderResponse)(nil),       // 13: jorvik.v1.ResolveOrderResponse
+	(*GetOutcomeRequest)(nil),          // 14: jorvik.v1.GetOutcomeRequest
+	(*GetOutcomeResponse)(nil),         // 15: jorvik.v1.GetOutcomeResponse
+	(*Order)(nil),                      // 16: jorvik.v1.Order
+	(*ReturnedLine)(nil),               // 17: jorvik.v1.ReturnedLine
+	(*Item)(nil),                       // 18: jorvik.v1.Item
+	(*Account)(nil),                    // 19: jorvik.v1.Account
+	(*Coupon)(nil),                     // 20: jorvik.v1.Coupon
+	(*HoldKey)(nil),                    // 21: jorvik.v1.HoldKey
+	(*Hold)(nil),                       // 22: jorvik.v1.Hold
+	(*CaptureOrderRequest)(nil),        // 23: jorvik.v1.CaptureOrderRequest
+	(*CaptureOrderResponse)(nil),       // 24: jorvik.v1.CaptureOrderResponse
+	(*CancelOrderRequest)(nil),         // 25: jorvik.v1.CancelOrderRequest
+	(*RefundOrderRequest)(nil),         // 26: jorvik.v1.RefundOrderRequest
+	(*RefundOrderResponse)(nil),        // 27: jorvik.v1.RefundOrderResponse
+	(*CancelOrderResponse)(nil),        // 28: jorvik.v1.CancelOrderResponse
+	(*BatchCaptureOrdersRequest)(nil),  // 29: jorvik.v1.BatchCaptureOrdersRequest
+	(*BatchCaptureOrdersResponse)(nil), // 30: jorvik.v1.BatchCaptureOrdersResponse
+	(*BatchCancelOrdersRequest)(nil),   // 31: jorvik.v1.BatchCancelOrdersRequest
+	(*BatchCancelOrdersResponse)(nil),  // 32: jorvik.v1.BatchCancelOrdersResponse
+	(*BatchResult)(nil),                // 33: jorvik.v1.BatchResult
+	(*ReadSnapshotRequest)(nil),        // 34: jorvik.v1.ReadSnapshotRequest
+	(*ReadSnapshotResponse)(nil),       // 35: jorvik.v1.ReadSnapshotResponse
+	(*GetOrderRequest)(nil),            // 36: jorvik.v1.GetOrderRequest
+	(*GetItemRequest)(nil),             // 37: jorvik.v1.GetItemRequest
+	(*BatchGetItemsRequest)(nil),       // 38: jorvik.v1.BatchGetItemsRequest
+	(*BatchGetItemsResponse)(nil),      // 39: jorvik.v1.BatchGetItemsResponse
+	(*WatchItemsRequest)(nil),          // 40: jorvik.v1.WatchItemsRequest
+	(*WatchItemsResponse)(nil),         // 41: jorvik.v1.WatchItemsResponse
+	(*ListOrdersRequest)(nil),          // 42: jorvik.v1.ListOrdersRequest
+	(*ListOrdersResponse)(nil),         // 43: jorvik.v1.ListOrdersResponse
+	(*WatchOrdersRequest)(nil),         // 44: jorvik.v1.WatchOrdersRequest
+	(*WatchOrdersResponse)(nil),        // 45: jorvik.v1.WatchOrdersResponse
+	(*ListHoldsRequest)(nil),           // 46: jorvik.v1.ListHoldsRequest
+	(*ListHoldsResponse)(nil),          // 47: jorvik.v1.ListHoldsResponse
+	(*ListItemsRequest)(nil),           // 48: jorvik.v1.ListItemsRequest
+	(*ListItemsResponse)(nil),          // 49: jorvik.v1.ListItemsResponse
+	(*ListAccountsRequest)(nil),        // 50: jorvik.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),       // 51: jorvik.v1.ListAccountsResponse
+	(*ListCouponsRequest)(nil),         // 52: jorvik.v1.ListCouponsRequest
+	(*ListCouponsResponse)(nil),        // 53: jorvik.v1.ListCouponsResponse
+	(*CreateItemsRequest)(nil),         // 54: jorvik.v1.CreateItemsRequest
+	(*CreateItemsResponse)(nil),        // 55: jorvik.v1.CreateItemsResponse
+	(*CreateAccountsRequest)(nil),      // 56: jorvik.v1.CreateAccountsRequest
+	(*CreateAccountsResponse)(nil),     // 57: jorvik.v1.CreateAccountsResponse
+	(*CreateCouponsRequest)(nil),       // 58: jorvik.v1.CreateCouponsRequest
+	(*CreateCouponsResponse)(nil),      // 59: jorvik.v1.CreateCouponsResponse
+	(*AdjustStockRequest)(nil),         // 60: jorvik.v1.AdjustStockRequest
+	(*AdjustStockResponse)(nil),        // 61: jorvik.v1.AdjustStockResponse
+	(*SetAvailabilityRequest)(nil),     // 62: jorvik.v1.SetAvailabilityRequest
+	(*SetAvailabilityResponse)(nil),    // 63: jorvik.v1.SetAvailabilityResponse
+	(*AdjustBalanceRequest)(nil),       // 64: jorvik.v1.AdjustBalanceRequest
+	(*AdjustBalanceResponse)(nil),      // 65: jorvik.v1.AdjustBalanceResponse
+	(*timestamppb.Timestamp)(nil),      // 66: google.protobuf.Timestamp
 }
 var file_jorvik_v1_order_store_proto_depIdxs = []int32{
 	3,  // 0: jorvik.v1.PlaceOrderRequest.lines:type_name -> jorvik.v1.OrderLine
@@ -4401,107 +4498,111 @@ var file_jorvik_v1_order_store_proto_depIdxs = []int32{
 	0,  // 3: jorvik.v1.Outcome.status:type_name -> jorvik.v1.OutcomeStatus
 	1,  // 4: jorvik.v1.Outcome.reject_reason:type_name -> jorvik.v1.RejectReason
 	4,  // 5: jorvik.v1.PlaceOrdersRequest.orders:type_name -> jorvik.v1.PlaceOrderRequest
-	9,  // 6: jorvik.v1.PlaceOrdersResponse.results:type_name -> jorvik.v1.PlaceOrderResult
-	6,  // 7: jorvik.v1.PlaceOrderResult.outcome:type_name -> jorvik.v1.Outcome
-	2,  // 8: jorvik.v1.PlaceOrderResult.state:type_name -> jorvik.v1.OrderState
-	6,  // 9: jorvik.v1.ResolveOrderResponse.outcome:type_name -> jorvik.v1.Outcome
-	2,  // 10: jorvik.v1.ResolveOrderResponse.state:type_name -> jorvik.v1.OrderState
-	6,  // 11: jorvik.v1.GetOutcomeResponse.outcome:type_name -> jorvik.v1.Outcome
-	2,  // 12: jorvik.v1.GetOutcomeResponse.state:type_name -> jorvik.v1.OrderState
-	3,  // 13: jorvik.v1.Order.lines:type_name -> jorvik.v1.OrderLine
-	2,  // 14: jorvik.v1.Order.state:type_name -> jorvik.v1.OrderState
-	64, // 15: jorvik.v1.Order.placed_at:type_name -> google.protobuf.Timestamp
-	64, // 16: jorvik.v1.Order.expires_at:type_name -> google.protobuf.Timestamp
-	15, // 17: jorvik.v1.Order.returned_lines:type_name -> jorvik.v1.ReturnedLine
-	64, // 18: jorvik.v1.Item.opens_at:type_name -> google.protobuf.Timestamp
-	64, // 19: jorvik.v1.Item.closes_at:type_name -> google.protobuf.Timestamp
-	2,  // 20: jorvik.v1.Hold.state:type_name -> jorvik.v1.OrderState
-	14, // 21: jorvik.v1.CaptureOrderResponse.order:type_name -> jorvik.v1.Order
-	15, // 22: jorvik.v1.RefundOrderRequest.returned_lines:type_name -> jorvik.v1.ReturnedLine
-	14, // 23: jorvik.v1.RefundOrderResponse.order:type_name -> jorvik.v1.Order
-	14, // 24: jorvik.v1.CancelOrderResponse.order:type_name -> jorvik.v1.Order
-	6,  // 25: jorvik.v1.CancelOrderResponse.outcome:type_name -> jorvik.v1.Outcome
-	31, // 26: jorvik.v1.BatchCaptureOrdersResponse.results:type_name -> jorvik.v1.BatchResult
-	31, // 27: jorvik.v1.BatchCancelOrdersResponse.results:type_name -> jorvik.v1.BatchResult
-	2,  // 28: jorvik.v1.BatchResult.state:type_name -> jorvik.v1.OrderState
-	14, // 29: jorvik.v1.BatchResult.order:type_name -> jorvik.v1.Order
-	6,  // 30: jorvik.v1.BatchResult.outcome:type_name -> jorvik.v1.Outcome
-	19, // 31: jorvik.v1.ReadSnapshotRequest.hold_keys:type_name -> jorvik.v1.HoldKey
-	16, // 32: jorvik.v1.ReadSnapshotResponse.items:type_name -> jorvik.v1.Item
-	17, // 33: jorvik.v1.ReadSnapshotResponse.accounts:type_name -> jorvik.v1.Account
-	18, // 34: jorvik.v1.ReadSnapshotResponse.coupons:type_name -> jorvik.v1.Coupon
-	14, // 35: jorvik.v1.ReadSnapshotResponse.orders:type_name -> jorvik.v1.Order
-	20, // 36: jorvik.v1.ReadSnapshotResponse.holds:type_name -> jorvik.v1.Hold
-	16, // 37: jorvik.v1.BatchGetItemsResponse.items:type_name -> jorvik.v1.Item
-	16, // 38: jorvik.v1.WatchItemsResponse.items:type_name -> jorvik.v1.Item
-	2,  // 39: jorvik.v1.ListOrdersRequest.state:type_name -> jorvik.v1.OrderState
-	14, // 40: jorvik.v1.ListOrdersResponse.orders:type_name -> jorvik.v1.Order
-	14, // 41: jorvik.v1.WatchOrdersResponse.orders:type_name -> jorvik.v1.Order
-	20, // 42: jorvik.v1.ListHoldsResponse.holds:type_name -> jorvik.v1.Hold
-	16, // 43: jorvik.v1.ListItemsResponse.items:type_name -> jorvik.v1.Item
-	17, // 44: jorvik.v1.ListAccountsResponse.accounts:type_name -> jorvik.v1.Account
-	18, // 45: jorvik.v1.ListCouponsResponse.coupons:type_name -> jorvik.v1.Coupon
-	16, // 46: jorvik.v1.CreateItemsRequest.items:type_name -> jorvik.v1.Item
-	17, // 47: jorvik.v1.CreateAccountsRequest.accounts:type_name -> jorvik.v1.Account
-	64, // 48: jorvik.v1.SetAvailabilityRequest.opens_at:type_name -> google.protobuf.Timestamp
-	64, // 49: jorvik.v1.SetAvailabilityRequest.closes_at:type_name -> google.protobuf.Timestamp
-	4,  // 50: jorvik.v1.OrderService.PlaceOrder:input_type -> jorvik.v1.PlaceOrderRequest
-	7,  // 51: jorvik.v1.OrderService.PlaceOrders:input_type -> jorvik.v1.PlaceOrdersRequest
-	10, // 52: jorvik.v1.OrderService.ResolveOrder:input_type -> jorvik.v1.ResolveOrderRequest
-	12, // 53: jorvik.v1.OrderService.GetOutcome:input_type -> jorvik.v1.GetOutcomeRequest
-	21, // 54: jorvik.v1.OrderService.CaptureOrder:input_type -> jorvik.v1.CaptureOrderRequest
-	23, // 55: jorvik.v1.OrderService.CancelOrder:input_type -> jorvik.v1.CancelOrderRequest
-	27, // 56: jorvik.v1.OrderService.BatchCaptureOrders:input_type -> jorvik.v1.BatchCaptureOrdersRequest
-	29, // 57: jorvik.v1.OrderService.BatchCancelOrders:input_type -> jorvik.v1.BatchCancelOrdersRequest
-	24, // 58: jorvik.v1.OrderService.RefundOrder:input_type -> jorvik.v1.RefundOrderRequest
-	32, // 59: jorvik.v1.OrderService.ReadSnapshot:input_type -> jorvik.v1.ReadSnapshotRequest
-	34, // 60: jorvik.v1.OrderService.GetOrder:input_type -> jorvik.v1.GetOrderRequest
-	40, // 61: jorvik.v1.OrderService.ListOrders:input_type -> jorvik.v1.ListOrdersRequest
-	42, // 62: jorvik.v1.OrderService.WatchOrders:input_type -> jorvik.v1.WatchOrdersRequest
-	44, // 63: jorvik.v1.OrderService.ListHolds:input_type -> jorvik.v1.ListHoldsRequest
-	52, // 64: jorvik.v1.CatalogService.CreateItems:input_type -> jorvik.v1.CreateItemsRequest
-	54, // 65: jorvik.v1.CatalogService.CreateAccounts:input_type -> jorvik.v1.CreateAccountsRequest
-	56, // 66: jorvik.v1.CatalogService.CreateCoupons:input_type -> jorvik.v1.CreateCouponsRequest
-	58, // 67: jorvik.v1.CatalogService.AdjustStock:input_type -> jorvik.v1.AdjustStockRequest
-	62, // 68: jorvik.v1.CatalogService.AdjustBalance:input_type -> jorvik.v1.AdjustBalanceRequest
-	60, // 69: jorvik.v1.CatalogService.SetAvailability:input_type -> jorvik.v1.SetAvailabilityRequest
-	35, // 70: jorvik.v1.CatalogService.GetItem:input_type -> jorvik.v1.GetItemRequest
-	36, // 71: jorvik.v1.CatalogService.BatchGetItems:input_type -> jorvik.v1.BatchGetItemsRequest
-	38, // 72: jorvik.v1.CatalogService.WatchItems:input_type -> jorvik.v1.WatchItemsRequest
-	46, // 73: jorvik.v1.CatalogService.ListItems:input_type -> jorvik.v1.ListItemsRequest
-	48, // 74: jorvik.v1.CatalogService.ListAccounts:input_type -> jorvik.v1.ListAccountsRequest
-	50, // 75: jorvik.v1.CatalogService.ListCoupons:input_type -> jorvik.v1.ListCouponsRequest
-	5,  // 76: jorvik.v1.OrderService.PlaceOrder:output_type -> jorvik.v1.PlaceOrderResponse
-	8,  // 77: jorvik.v1.OrderService.PlaceOrders:output_type -> jorvik.v1.PlaceOrdersResponse
-	11, // 78: jorvik.v1.OrderService.ResolveOrder:output_type -> jorvik.v1.ResolveOrderResponse
-	13, // 79: jorvik.v1.OrderService.GetOutcome:output_type -> jorvik.v1.GetOutcomeResponse
-	22, // 80: jorvik.v1.OrderService.CaptureOrder:output_type -> jorvik.v1.CaptureOrderResponse
-	26, // 81: jorvik.v1.OrderService.CancelOrder:output_type -> jorvik.v1.CancelOrderResponse
-	28, // 82: jorvik.v1.OrderService.BatchCaptureOrders:output_type -> jorvik.v1.BatchCaptureOrdersResponse
-	30, // 83: jorvik.v1.OrderService.BatchCancelOrders:output_type -> jorvik.v1.BatchCancelOrdersResponse
-	25, // 84: jorvik.v1.OrderService.RefundOrder:output_type -> jorvik.v1.RefundOrderResponse
-	33, // 85: jorvik.v1.OrderService.ReadSnapshot:output_type -> jorvik.v1.ReadSnapshotResponse
-	14, // 86: jorvik.v1.OrderService.GetOrder:output_type -> jorvik.v1.Order
-	41, // 87: jorvik.v1.OrderService.ListOrders:output_type -> jorvik.v1.ListOrdersResponse
-	43, // 88: jorvik.v1.OrderService.WatchOrders:output_type -> jorvik.v1.WatchOrdersResponse
-	45, // 89: jorvik.v1.OrderService.ListHolds:output_type -> jorvik.v1.ListHoldsResponse
-	53, // 90: jorvik.v1.CatalogService.CreateItems:output_type -> jorvik.v1.CreateItemsResponse
-	55, // 91: jorvik.v1.CatalogService.CreateAccounts:output_type -> jorvik.v1.CreateAccountsResponse
-	57, // 92: jorvik.v1.CatalogService.CreateCoupons:output_type -> jorvik.v1.CreateCouponsResponse
-	59, // 93: jorvik.v1.CatalogService.AdjustStock:output_type -> jorvik.v1.AdjustStockResponse
-	63, // 94: jorvik.v1.CatalogService.AdjustBalance:output_type -> jorvik.v1.AdjustBalanceResponse
-	61, // 95: jorvik.v1.CatalogService.SetAvailability:output_type -> jorvik.v1.SetAvailabilityResponse
-	16, // 96: jorvik.v1.CatalogService.GetItem:output_type -> jorvik.v1.Item
-	37, // 97: jorvik.v1.CatalogService.BatchGetItems:output_type -> jorvik.v1.BatchGetItemsResponse
-	39, // 98: jorvik.v1.CatalogService.WatchItems:output_type -> jorvik.v1.WatchItemsResponse
-	47, // 99: jorvik.v1.CatalogService.ListItems:output_type -> jorvik.v1.ListItemsResponse
-	49, // 100: jorvik.v1.CatalogService.ListAccounts:output_type -> jorvik.v1.ListAccountsResponse
-	51, // 101: jorvik.v1.CatalogService.ListCoupons:output_type -> jorvik.v1.ListCouponsResponse
-	76, // [76:102] is the sub-list for method output_type
-	50, // [50:76] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	11, // 6: jorvik.v1.PlaceOrdersResponse.results:type_name -> jorvik.v1.PlaceOrderResult
+	4,  // 7: jorvik.v1.BatchPlaceOrdersRequest.orders:type_name -> jorvik.v1.PlaceOrderRequest
+	11, // 8: jorvik.v1.BatchPlaceOrdersResponse.results:type_name -> jorvik.v1.PlaceOrderResult
+	6,  // 9: jorvik.v1.PlaceOrderResult.outcome:type_name -> jorvik.v1.Outcome
+	2,  // 10: jorvik.v1.PlaceOrderResult.state:type_name -> jorvik.v1.OrderState
+	6,  // 11: jorvik.v1.ResolveOrderResponse.outcome:type_name -> jorvik.v1.Outcome
+	2,  // 12: jorvik.v1.ResolveOrderResponse.state:type_name -> jorvik.v1.OrderState
+	6,  // 13: jorvik.v1.GetOutcomeResponse.outcome:type_name -> jorvik.v1.Outcome
+	2,  // 14: jorvik.v1.GetOutcomeResponse.state:type_name -> jorvik.v1.OrderState
+	3,  // 15: jorvik.v1.Order.lines:type_name -> jorvik.v1.OrderLine
+	2,  // 16: jorvik.v1.Order.state:type_name -> jorvik.v1.OrderState
+	66, // 17: jorvik.v1.Order.placed_at:type_name -> google.protobuf.Timestamp
+	66, // 18: jorvik.v1.Order.expires_at:type_name -> google.protobuf.Timestamp
+	17, // 19: jorvik.v1.Order.returned_lines:type_name -> jorvik.v1.ReturnedLine
+	66, // 20: jorvik.v1.Item.opens_at:type_name -> google.protobuf.Timestamp
+	66, // 21: jorvik.v1.Item.closes_at:type_name -> google.protobuf.Timestamp
+	2,  // 22: jorvik.v1.Hold.state:type_name -> jorvik.v1.OrderState
+	16, // 23: jorvik.v1.CaptureOrderResponse.order:type_name -> jorvik.v1.Order
+	17, // 24: jorvik.v1.RefundOrderRequest.returned_lines:type_name -> jorvik.v1.ReturnedLine
+	16, // 25: jorvik.v1.RefundOrderResponse.order:type_name -> jorvik.v1.Order
+	16, // 26: jorvik.v1.CancelOrderResponse.order:type_name -> jorvik.v1.Order
+	6,  // 27: jorvik.v1.CancelOrderResponse.outcome:type_name -> jorvik.v1.Outcome
+	33, // 28: jorvik.v1.BatchCaptureOrdersResponse.results:type_name -> jorvik.v1.BatchResult
+	33, // 29: jorvik.v1.BatchCancelOrdersResponse.results:type_name -> jorvik.v1.BatchResult
+	2,  // 30: jorvik.v1.BatchResult.state:type_name -> jorvik.v1.OrderState
+	16, // 31: jorvik.v1.BatchResult.order:type_name -> jorvik.v1.Order
+	6,  // 32: jorvik.v1.BatchResult.outcome:type_name -> jorvik.v1.Outcome
+	21, // 33: jorvik.v1.ReadSnapshotRequest.hold_keys:type_name -> jorvik.v1.HoldKey
+	18, // 34: jorvik.v1.ReadSnapshotResponse.items:type_name -> jorvik.v1.Item
+	19, // 35: jorvik.v1.ReadSnapshotResponse.accounts:type_name -> jorvik.v1.Account
+	20, // 36: jorvik.v1.ReadSnapshotResponse.coupons:type_name -> jorvik.v1.Coupon
+	16, // 37: jorvik.v1.ReadSnapshotResponse.orders:type_name -> jorvik.v1.Order
+	22, // 38: jorvik.v1.ReadSnapshotResponse.holds:type_name -> jorvik.v1.Hold
+	18, // 39: jorvik.v1.BatchGetItemsResponse.items:type_name -> jorvik.v1.Item
+	18, // 40: jorvik.v1.WatchItemsResponse.items:type_name -> jorvik.v1.Item
+	2,  // 41: jorvik.v1.ListOrdersRequest.state:type_name -> jorvik.v1.OrderState
+	16, // 42: jorvik.v1.ListOrdersResponse.orders:type_name -> jorvik.v1.Order
+	16, // 43: jorvik.v1.WatchOrdersResponse.orders:type_name -> jorvik.v1.Order
+	22, // 44: jorvik.v1.ListHoldsResponse.holds:type_name -> jorvik.v1.Hold
+	18, // 45: jorvik.v1.ListItemsResponse.items:type_name -> jorvik.v1.Item
+	19, // 46: jorvik.v1.ListAccountsResponse.accounts:type_name -> jorvik.v1.Account
+	20, // 47: jorvik.v1.ListCouponsResponse.coupons:type_name -> jorvik.v1.Coupon
+	18, // 48: jorvik.v1.CreateItemsRequest.items:type_name -> jorvik.v1.Item
+	19, // 49: jorvik.v1.CreateAccountsRequest.accounts:type_name -> jorvik.v1.Account
+	66, // 50: jorvik.v1.SetAvailabilityRequest.opens_at:type_name -> google.protobuf.Timestamp
+	66, // 51: jorvik.v1.SetAvailabilityRequest.closes_at:type_name -> google.protobuf.Timestamp
+	4,  // 52: jorvik.v1.OrderService.PlaceOrder:input_type -> jorvik.v1.PlaceOrderRequest
+	7,  // 53: jorvik.v1.OrderService.PlaceOrders:input_type -> jorvik.v1.PlaceOrdersRequest
+	9,  // 54: jorvik.v1.OrderService.BatchPlaceOrders:input_type -> jorvik.v1.BatchPlaceOrdersRequest
+	12, // 55: jorvik.v1.OrderService.ResolveOrder:input_type -> jorvik.v1.ResolveOrderRequest
+	14, // 56: jorvik.v1.OrderService.GetOutcome:input_type -> jorvik.v1.GetOutcomeRequest
+	23, // 57: jorvik.v1.OrderService.CaptureOrder:input_type -> jorvik.v1.CaptureOrderRequest
+	25, // 58: jorvik.v1.OrderService.CancelOrder:input_type -> jorvik.v1.CancelOrderRequest
+	29, // 59: jorvik.v1.OrderService.BatchCaptureOrders:input_type -> jorvik.v1.BatchCaptureOrdersRequest
+	31, // 60: jorvik.v1.OrderService.BatchCancelOrders:input_type -> jorvik.v1.BatchCancelOrdersRequest
+	26, // 61: jorvik.v1.OrderService.RefundOrder:input_type -> jorvik.v1.RefundOrderRequest
+	34, // 62: jorvik.v1.OrderService.ReadSnapshot:input_type -> jorvik.v1.ReadSnapshotRequest
+	36, // 63: jorvik.v1.OrderService.GetOrder:input_type -> jorvik.v1.GetOrderRequest
+	42, // 64: jorvik.v1.OrderService.ListOrders:input_type -> jorvik.v1.ListOrdersRequest
+	44, // 65: jorvik.v1.OrderService.WatchOrders:input_type -> jorvik.v1.WatchOrdersRequest
+	46, // 66: jorvik.v1.OrderService.ListHolds:input_type -> jorvik.v1.ListHoldsRequest
+	54, // 67: jorvik.v1.CatalogService.CreateItems:input_type -> jorvik.v1.CreateItemsRequest
+	56, // 68: jorvik.v1.CatalogService.CreateAccounts:input_type -> jorvik.v1.CreateAccountsRequest
+	58, // 69: jorvik.v1.CatalogService.CreateCoupons:input_type -> jorvik.v1.CreateCouponsRequest
+	60, // 70: jorvik.v1.CatalogService.AdjustStock:input_type -> jorvik.v1.AdjustStockRequest
+	64, // 71: jorvik.v1.CatalogService.AdjustBalance:input_type -> jorvik.v1.AdjustBalanceRequest
+	62, // 72: jorvik.v1.CatalogService.SetAvailability:input_type -> jorvik.v1.SetAvailabilityRequest
+	37, // 73: jorvik.v1.CatalogService.GetItem:input_type -> jorvik.v1.GetItemRequest
+	38, // 74: jorvik.v1.CatalogService.BatchGetItems:input_type -> jorvik.v1.BatchGetItemsRequest
+	40, // 75: jorvik.v1.CatalogService.WatchItems:input_type -> jorvik.v1.WatchItemsRequest
+	48, // 76: jorvik.v1.CatalogService.ListItems:input_type -> jorvik.v1.ListItemsRequest
+	50, // 77: jorvik.v1.CatalogService.ListAccounts:input_type -> jorvik.v1.ListAccountsRequest
+	52, // 78: jorvik.v1.CatalogService.ListCoupons:input_type -> jorvik.v1.ListCouponsRequest
+	5,  // 79: jorvik.v1.OrderService.PlaceOrder:output_type -> jorvik.v1.PlaceOrderResponse
+	8,  // 80: jorvik.v1.OrderService.PlaceOrders:output_type -> jorvik.v1.PlaceOrdersResponse
+	10, // 81: jorvik.v1.OrderService.BatchPlaceOrders:output_type -> jorvik.v1.BatchPlaceOrdersResponse
+	13, // 82: jorvik.v1.OrderService.ResolveOrder:output_type -> jorvik.v1.ResolveOrderResponse
+	15, // 83: jorvik.v1.OrderService.GetOutcome:output_type -> jorvik.v1.GetOutcomeResponse
+	24, // 84: jorvik.v1.OrderService.CaptureOrder:output_type -> jorvik.v1.CaptureOrderResponse
+	28, // 85: jorvik.v1.OrderService.CancelOrder:output_type -> jorvik.v1.CancelOrderResponse
+	30, // 86: jorvik.v1.OrderService.BatchCaptureOrders:output_type -> jorvik.v1.BatchCaptureOrdersResponse
+	32, // 87: jorvik.v1.OrderService.BatchCancelOrders:output_type -> jorvik.v1.BatchCancelOrdersResponse
+	27, // 88: jorvik.v1.OrderService.RefundOrder:output_type -> jorvik.v1.RefundOrderResponse
+	35, // 89: jorvik.v1.OrderService.ReadSnapshot:output_type -> jorvik.v1.ReadSnapshotResponse
+	16, // 90: jorvik.v1.OrderService.GetOrder:output_type -> jorvik.v1.Order
+	43, // 91: jorvik.v1.OrderService.ListOrders:output_type -> jorvik.v1.ListOrdersResponse
+	45, // 92: jorvik.v1.OrderService.WatchOrders:output_type -> jorvik.v1.WatchOrdersResponse
+	47, // 93: jorvik.v1.OrderService.ListHolds:output_type -> jorvik.v1.ListHoldsResponse
+	55, // 94: jorvik.v1.CatalogService.CreateItems:output_type -> jorvik.v1.CreateItemsResponse
+	57, // 95: jorvik.v1.CatalogService.CreateAccounts:output_type -> jorvik.v1.CreateAccountsResponse
+	59, // 96: jorvik.v1.CatalogService.CreateCoupons:output_type -> jorvik.v1.CreateCouponsResponse
+	61, // 97: jorvik.v1.CatalogService.AdjustStock:output_type -> jorvik.v1.AdjustStockResponse
+	65, // 98: jorvik.v1.CatalogService.AdjustBalance:output_type -> jorvik.v1.AdjustBalanceResponse
+	63, // 99: jorvik.v1.CatalogService.SetAvailability:output_type -> jorvik.v1.SetAvailabilityResponse
+	18, // 100: jorvik.v1.CatalogService.GetItem:output_type -> jorvik.v1.Item
+	39, // 101: jorvik.v1.CatalogService.BatchGetItems:output_type -> jorvik.v1.BatchGetItemsResponse
+	41, // 102: jorvik.v1.CatalogService.WatchItems:output_type -> jorvik.v1.WatchItemsResponse
+	49, // 103: jorvik.v1.CatalogService.ListItems:output_type -> jorvik.v1.ListItemsResponse
+	51, // 104: jorvik.v1.CatalogService.ListAccounts:output_type -> jorvik.v1.ListAccountsResponse
+	53, // 105: jorvik.v1.CatalogService.ListCoupons:output_type -> jorvik.v1.ListCouponsResponse
+	79, // [79:106] is the sub-list for method output_type
+	52, // [52:79] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_jorvik_v1_order_store_proto_init() }
@@ -4509,14 +4610,14 @@ func file_jorvik_v1_order_store_proto_init() {
 	if File_jorvik_v1_order_store_proto != nil {
 		return
 	}
-	file_jorvik_v1_order_store_proto_msgTypes[57].OneofWrappers = []any{}
+	file_jorvik_v1_order_store_proto_msgTypes[59].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jorvik_v1_order_store_proto_rawDesc), len(file_jorvik_v1_order_store_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   61,
+			NumMessages:   63,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -13,6 +13,7 @@ package jorvikv1
 
 import (
 	context "context"
+
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
 	status "google.golang.org/grpc/status"
@@ -26,6 +27,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	OrderService_PlaceOrder_FullMethodName         = "/jorvik.v1.OrderService/PlaceOrder"
 	OrderService_PlaceOrders_FullMethodName        = "/jorvik.v1.OrderService/PlaceOrders"
+	OrderService_BatchPlaceOrders_FullMethodName   = "/jorvik.v1.OrderService/BatchPlaceOrders"
 	OrderService_ResolveOrder_FullMethodName       = "/jorvik.v1.OrderService/ResolveOrder"
 	OrderService_GetOutcome_FullMethodName         = "/jorvik.v1.OrderService/GetOutcome"
 	OrderService_CaptureOrder_FullMethodName       = "/jorvik.v1.OrderService/CaptureOrder"
@@ -57,6 +59,9 @@ type OrderServiceClient interface {
 	// PlaceOrders is the pipelined form of PlaceOrder. Each order is its own transaction and gets
 	// exactly one result. Results arrive in any order and any grouping.
 	PlaceOrders(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[PlaceOrdersRequest, PlaceOrdersResponse], error)
+	// BatchPlaceOrders runs PlaceOrder for each order, in its own transaction, and answers once all
+	// have a result. PlaceOrders does not wait for the slowest, so prefer it over gRPC.
+	BatchPlaceOrders(ctx context.Context, in *BatchPlaceOrdersRequest, opts ...grpc.CallOption) (*BatchPlaceOrdersResponse, error)
 	// ResolveOrder returns the final outcome of order_id. If there is none, it records
 	// OUTCOME_STATUS_ABORTED, so that a delayed PlaceOrder can never commit.
 	ResolveOrder(ctx context.Context, in *ResolveOrderRequest, opts ...grpc.CallOption) (*ResolveOrderResponse, error)
@@ -122,6 +127,16 @@ func (c *orderServiceClient) PlaceOrders(ctx context.Context, opts ...grpc.CallO
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type OrderService_PlaceOrdersClient = grpc.BidiStreamingClient[PlaceOrdersRequest, PlaceOrdersResponse]
+
+func (c *orderServiceClient) BatchPlaceOrders(ctx context.Context, in *BatchPlaceOrdersRequest, opts ...grpc.CallOption) (*BatchPlaceOrdersResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BatchPlaceOrdersResponse)
+	err := c.cc.Invoke(ctx, OrderService_BatchPlaceOrders_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
 
 func (c *orderServiceClient) ResolveOrder(ctx context.Context, in *ResolveOrderRequest, opts ...grpc.CallOption) (*ResolveOrderResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -269,6 +284,9 @@ type OrderServiceServer interface {
 	// PlaceOrders is the pipelined form of PlaceOrder. Each order is its own transaction and gets
 	// exactly one result. Results arrive in any order and any grouping.
 	PlaceOrders(grpc.BidiStreamingServer[PlaceOrdersRequest, PlaceOrdersResponse]) error
+	// BatchPlaceOrders runs PlaceOrder for each order, in its own transaction, and answers once all
+	// have a result. PlaceOrders does not wait for the slowest, so prefer it over gRPC.
+	BatchPlaceOrders(context.Context, *BatchPlaceOrdersRequest) (*BatchPlaceOrdersResponse, error)
 	// ResolveOrder returns the final outcome of order_id. If there is none, it records
 	// OUTCOME_STATUS_ABORTED, so that a delayed PlaceOrder can never commit.
 	ResolveOrder(context.Context, *ResolveOrderRequest) (*ResolveOrderResponse, error)
@@ -317,6 +335,9 @@ func (UnimplementedOrderServiceServer) PlaceOrder(context.Context, *PlaceOrderRe
 }
 func (UnimplementedOrderServiceServer) PlaceOrders(grpc.BidiStreamingServer[PlaceOrdersRequest, PlaceOrdersResponse]) error {
 	return status.Error(codes.Unimplemented, "method PlaceOrders not implemented")
+}
+func (UnimplementedOrderServiceServer) BatchPlaceOrders(context.Context, *BatchPlaceOrdersRequest) (*BatchPlaceOrdersResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method BatchPlaceOrders not implemented")
 }
 func (UnimplementedOrderServiceServer) ResolveOrder(context.Context, *ResolveOrderRequest) (*ResolveOrderResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ResolveOrder not implemented")
@@ -399,6 +420,24 @@ func _OrderService_PlaceOrders_Handler(srv interface{}, stream grpc.ServerStream
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type OrderService_PlaceOrdersServer = grpc.BidiStreamingServer[PlaceOrdersRequest, PlaceOrdersResponse]
+
+func _OrderService_BatchPlaceOrders_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BatchPlaceOrdersRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OrderServiceServer).BatchPlaceOrders(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OrderService_BatchPlaceOrders_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OrderServiceServer).BatchPlaceOrders(ctx, req.(*BatchPlaceOrdersRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
 
 func _OrderService_ResolveOrder_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ResolveOrderRequest)
@@ -619,6 +658,10 @@ var OrderService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "PlaceOrder",
 			Handler:    _OrderService_PlaceOrder_Handler,
+		},
+		{
+			MethodName: "BatchPlaceOrders",
+			Handler:    _OrderService_BatchPlaceOrders_Handler,
 		},
 		{
 			MethodName: "ResolveOrder",

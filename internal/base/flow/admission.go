@@ -13,6 +13,8 @@ const (
 	maxQueuedKeys = 5 << 16
 	// keyQueueShare leaves room for the transactions that avoid the contended keys.
 	keyQueueShare = maxQueuedKeys * 7 / 8
+	// contestedLaneKeys is what an overloading caller may queue at a window for which others wait too.
+	contestedLaneKeys = 8 * laneQuantum
 	// PollInterval is the longest time between calls of Poll while anything is queued.
 	PollInterval = 10 * time.Millisecond
 )
@@ -33,6 +35,8 @@ type Transaction interface {
 	// FindClosedWindow returns a Window that the transaction needs and that is not
 	// in StateOpen, or nil.
 	FindClosedWindow(Priority) *Window
+	// GetCaller may return nil.
+	GetCaller() *Caller
 	// IsSheddable allows a refusal as soon as a needed Window is in an outage.
 	IsSheddable() bool
 	// HasFailed reports that only its rejection remains to be recorded, so that it needs fewer windows.
@@ -43,7 +47,7 @@ type Transaction interface {
 }
 
 // Admission starts a transaction once all of its windows are open. Until then it
-// queues at one closed window, so it delays no transaction that avoids that window.
+// queues at one closed window, so it delays no transaction that avoids that window. The callers of a queue take turns.
 type Admission struct {
 	// Timeout is how long a transaction may take, queueing included.
 	Timeout time.Duration
@@ -52,6 +56,10 @@ type Admission struct {
 	queueByID       map[queueID]*queue
 	queuedKeyCounts [priorityCount]int
 	queuedCount     int
+	// callerKeyCounts has the queued keys of each caller that has any.
+	callerKeyCounts map[*Caller]int
+	// sweptAt is when Poll last examined the first entry of every lane.
+	sweptAt time.Duration
 }
 
 type queueID struct {
@@ -63,7 +71,7 @@ type queueID struct {
 
 type queue struct {
 	queueID
-	entries fifo[entry]
+	entries fairQueue[entry]
 }
 
 type entry struct {
@@ -101,36 +109,68 @@ func (a *Admission) dispatch(now time.Duration, dispatched entry, id queueID) {
 		dispatched.Start()
 		return
 	}
-	state := id.window.GetState(now, id.priority)
-	if keyCount := a.queuedKeyCounts[id.priority]; state == StateOverloaded || keyCount >= maxQueuedKeys || id.window.MayExhaust && keyCount >= keyQueueShare {
+	state, caller, target := id.window.GetState(now, id.priority), dispatched.GetCaller(), a.queueByID[id]
+	if state == StateOverloaded && id.isOverloadedBy(caller, target) || a.lacksRoom(id, caller) {
 		id.refuse(now, dispatched, state)
 		return
 	}
-	target := a.queueByID[id]
 	if target == nil {
 		if a.queueByID == nil {
-			a.queueByID = map[queueID]*queue{}
+			a.queueByID, a.callerKeyCounts = map[queueID]*queue{}, map[*Caller]int{}
 		}
 		target = &queue{queueID: id}
 		a.queues, a.queueByID[id] = append(a.queues, target), target
 	}
 	dispatched.hasQueuedAtKey = id.window.MayExhaust || dispatched.hasQueuedAtKey
-	target.entries.push(dispatched)
+	target.entries.push(caller, dispatched, dispatched.keyCount)
+	a.callerKeyCounts[caller] += dispatched.keyCount
 	a.queuedKeyCounts[id.priority] += dispatched.keyCount
 	a.queuedCount++
 }
 
+// isOverloadedBy reports whether an overloaded window refuses caller at once. While others queue
+// too, it keeps a short lane for caller, which would otherwise lose its share. target may be nil.
+func (id queueID) isOverloadedBy(caller *Caller, target *queue) bool {
+	if _, isOverloading := id.window.overloadingCallers[caller]; !isOverloading || target == nil {
+		return isOverloading
+	}
+	keyCount, hasOthers := target.entries.getLaneState(caller)
+	return !hasOthers || keyCount >= contestedLaneKeys
+}
+
+// lacksRoom reports whether the queues are full. They have a quarter more room for the callers that hold few of their keys.
+func (a *Admission) lacksRoom(id queueID, caller *Caller) bool {
+	keyCount := a.queuedKeyCounts[id.priority]
+	isFull := keyCount >= maxQueuedKeys || id.window.MayExhaust && keyCount >= keyQueueShare
+	return isFull && (keyCount > maxQueuedKeys*5/4 || 2*a.callerKeyCounts[caller]*len(a.callerKeyCounts) > keyCount)
+}
+
 func (id queueID) refuse(now time.Duration, refused entry, state State) {
-	if id.priority == PriorityHigh && (state == StateFull || state == StateOpen) && now >= id.window.rejectsUntil {
+	isOverflow := state == StateFull || state == StateOpen || state == StateOverloaded
+	if id.priority == PriorityHigh && isOverflow && now >= id.window.rejectsUntil {
+		if !id.window.isOverloaded {
+			id.window.overloadingCallers = map[*Caller]struct{}{}
+		}
 		id.window.isOverloaded = true
+		id.window.overloadingCallers[refused.GetCaller()] = struct{}{}
 	}
 	refused.Refuse(state)
 }
 
 // Poll starts or refuses queued transactions. Call it after windows were released.
 func (a *Admission) Poll(now time.Duration) {
+	isSweepDue := now-a.sweptAt >= PollInterval
+	if isSweepDue {
+		a.sweptAt = now
+	}
 	for _, polled := range a.queues {
-		a.pollQueue(now, polled)
+		// The lanes of a closed window do not take turns, but their entries time out.
+		if a.pollQueue(now, polled); isSweepDue && polled.entries.lanes.count > 1 {
+			for count := polled.entries.lanes.count; count > 0 && polled.entries.count > 0; count-- {
+				polled.entries.rotate()
+				a.pollQueue(now, polled)
+			}
+		}
 	}
 	a.queues = slices.DeleteFunc(a.queues, func(each *queue) bool {
 		if each.entries.count == 0 {
@@ -163,7 +203,13 @@ func (a *Admission) pollQueue(now time.Duration, q *queue) {
 }
 
 func (a *Admission) removeFirst(q *queue) {
-	a.queuedKeyCounts[q.priority] -= q.entries.removeFirst().keyCount
+	first := q.entries.getFirst()
+	q.entries.removeFirst(first.keyCount)
+	caller := first.GetCaller()
+	if a.callerKeyCounts[caller] -= first.keyCount; a.callerKeyCounts[caller] == 0 {
+		delete(a.callerKeyCounts, caller)
+	}
+	a.queuedKeyCounts[q.priority] -= first.keyCount
 	a.queuedCount--
 }
 

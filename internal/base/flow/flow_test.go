@@ -64,6 +64,8 @@ func (r *request) FindClosedWindow(priority Priority) *Window {
 	return r.window
 }
 
+func (*request) GetCaller() *Caller { return nil }
+
 func (*request) IsSheddable() bool { return false }
 
 func (r *request) HasFailed() bool { return r.hasFailed }
@@ -144,14 +146,14 @@ func TestFloorReturnsAfterABacklog(t *testing.T) {
 func TestInboxTakesABurstAndStaysShortUnderOverload(t *testing.T) {
 	const batchKeyCount, turnTime = 512, 4 * time.Millisecond
 	var now time.Duration
-	var inbox Inbox
+	inbox := Inbox{Shares: new(InboxShares)}
 	// runTurns offers keyCount keys before each turn, and returns the last batch's wait.
 	runTurns := func(duration time.Duration, keyCount int) (wait time.Duration, refusedCount int) {
 		for end := now + duration; now < end; now += turnTime {
 			for range keyCount / batchKeyCount {
 				if pushedAt := now; inbox.GetState() == StateOpen {
-					inbox.Reserve(batchKeyCount)
-					inbox.Push(batchKeyCount, func() { wait = now - pushedAt })
+					inbox.Reserve(nil, batchKeyCount)
+					inbox.Push(nil, batchKeyCount, func() { wait = now - pushedAt })
 				} else {
 					refusedCount++
 				}

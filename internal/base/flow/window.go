@@ -84,7 +84,9 @@ type Window struct {
 	isSuspect    bool
 	suspectedAt  time.Duration
 	isOverloaded bool
-	openCount    int
+	// overloadingCallers are those whose queues have timed out or overflowed since isOverloaded was set.
+	overloadingCallers map[*Caller]struct{}
+	openCount          int
 	// answeredCount decays exponentially, with Horizon as its time constant.
 	answeredCount int
 	nextDecayAt   time.Duration

@@ -49,14 +49,14 @@ func (w *worker) hasRoom() bool { return w.inbox.GetState() == flow.StateOpen }
 // enqueue is safe for concurrent use.
 func (w *worker) enqueue(transactions []transaction, keyCount int) {
 	w.openCount.Add(int64(len(transactions)))
-	w.pushToInbox(keyCount, func() { w.submit(transactions) })
+	w.pushToInbox(transactions[0].caller, keyCount, func() { w.submit(transactions) })
 }
 
 // pushToInbox runs start once the loop has time for new work. It is safe for concurrent use.
-func (w *worker) pushToInbox(keyCount int, start func()) {
-	w.inbox.Reserve(keyCount)
+func (w *worker) pushToInbox(caller *flow.Caller, keyCount int, start func()) {
+	w.inbox.Reserve(caller, keyCount)
 	w.loop.Post(func() {
-		if w.inbox.Push(keyCount, start) {
+		if w.inbox.Push(caller, keyCount, start) {
 			w.post(w.runInboxTurn)
 		}
 	})
@@ -182,6 +182,9 @@ func (t *transaction) findKeyWindow(index int) *flow.Window {
 	}
 	return t.worker.router.FindKeyWindow(t.getKey(index))
 }
+
+// GetCaller implements flow.Transaction.
+func (t *transaction) GetCaller() *flow.Caller { return t.caller }
 
 // IsSheddable implements flow.Transaction.
 func (t *transaction) IsSheddable() bool {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/jorvik-market/jorvik/internal/base/flow"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
@@ -36,6 +37,7 @@ type transaction struct {
 	// spentKeyWait is what the queue of a MayExhaust key has taken from the first such wait.
 	spentKeyWait time.Duration
 	fence        []byte
+	caller       *flow.Caller
 }
 
 // options holds the fields of a Transaction apart from its mutations.
@@ -48,7 +50,7 @@ type options struct {
 
 // initialize appends the encoded mutations of request to arena.
 func (t *transaction) initialize(arena []byte, request *Transaction) (extended []byte) {
-	t.Handler, t.CommitDeadline, t.Class = request.Handler, request.CommitDeadline, request.Class
+	t.Handler, t.CommitDeadline, t.Class, t.caller = request.Handler, request.CommitDeadline, request.Class, request.Caller
 	t.MayCommitFast, t.LocksPrimaryFirst = request.MayCommitFast, request.LocksPrimaryFirst
 	for i := range request.Mutations {
 		if request.Mutations[i].MayExhaust {

@@ -56,6 +56,7 @@ type Coordinator struct {
 	firstSession kv.SessionID
 	workers      []*worker
 	nextWorker   atomic.Uint64
+	inboxShares  flow.InboxShares
 	rotation     rotation
 	lastPushTS   atomic.Uint64
 }
@@ -68,6 +69,7 @@ func NewCoordinator(config Config) *Coordinator {
 	for i := range max(config.LoopCount, 1) {
 		workerLoop := config.Runtime.NewLoop(fmt.Sprintf("coordinator-%d", i))
 		c.workers = append(c.workers, newWorker(&c.config, workerLoop, c.firstSession+kv.SessionID(i)))
+		c.workers[i].inbox.Shares = &c.inboxShares
 		c.workers[i].lastPushTS = &c.lastPushTS
 	}
 	if c.rotation.workerCount = len(c.workers); config.RestsIdleLoops && len(c.workers) > 1 {
@@ -113,9 +115,11 @@ func (c *Coordinator) chooseWorker() *worker {
 	return c.workers[c.nextWorker.Add(1)%uint64(len(c.workers)-int(c.rotation.restingCount.Load()))]
 }
 
-// IsOverloaded reports that no worker has time for more. The caller should then refuse
-// a request before it spends anything on its transaction.
-func (c *Coordinator) IsOverloaded() bool { return c.findWorkerWithRoom() == nil }
+// IsOverloaded reports that no worker has time for more, and that caller, which may be nil, has its share of
+// them. A request should then be refused before anything is spent on its transaction.
+func (c *Coordinator) IsOverloaded(caller *flow.Caller) bool {
+	return c.findWorkerWithRoom() == nil && c.inboxShares.IsUsedUp(caller, len(c.workers))
+}
 
 func (c *Coordinator) findWorkerWithRoom() *worker {
 	for _, w := range c.workers {

@@ -42,7 +42,7 @@ type lookupGroup struct {
 func (c *Coordinator) LookUp(lookups []*Lookup) {
 	w := c.chooseWorkerWithRoom()
 	group := &lookupGroup{worker: w, openCount: len(lookups)}
-	w.pushToInbox(len(lookups), func() {
+	w.pushToInbox(nil, len(lookups), func() {
 		for i, sent := range lookups {
 			prefetch.Element(lookups, i+prefetch.GroupSize)
 			if ahead := i + prefetch.GroupSize/2; ahead < len(lookups) {

@@ -8,13 +8,16 @@ import (
 const (
 	// submitChunkSize spreads a large submission over the workers.
 	submitChunkSize = 1024
+	// maxChunkKeyCount bounds how long one caller's large carts delay another's orders.
+	maxChunkKeyCount = 8 * submitChunkSize
 	// maxArenaSize is the largest allocation for the bodies of several transactions. It stays in the CPU cache while it fills.
 	maxArenaSize = 32 << 10
 )
 
 // Submitter runs transactions.
 type Submitter interface {
-	// Submit runs each transaction and reports to its Handler. It keeps no slice of transactions.
+	// Submit runs each transaction and reports to its Handler. They must have the same Caller.
+	// It keeps no slice of transactions.
 	Submit(transactions []Transaction)
 }
 
@@ -54,19 +57,19 @@ func (c *Coordinator) SubmitSequence(maxCount int, transactions iter.Seq[*Transa
 	keyCount := 0
 	enqueueChunk := func() {
 		c.chooseWorkerWithRoom().enqueue(chunk.transactions, keyCount)
-		chunk.transactions, keyCount = nil, 0
+		chunk.transactions, keyCount = chunk.transactions[len(chunk.transactions):], 0
 	}
 	for request := range transactions {
-		if chunk.transactions == nil {
+		if chunk.isFull() {
 			chunk.transactions = make([]transaction, 0, min(maxCount, submitChunkSize))
 			maxCount -= cap(chunk.transactions)
 		}
 		chunk.add(request)
-		if keyCount += len(request.Mutations); chunk.isFull() {
+		if keyCount += len(request.Mutations); chunk.isFull() || keyCount >= maxChunkKeyCount {
 			enqueueChunk()
 		}
 	}
-	if chunk.transactions != nil {
+	if keyCount > 0 {
 		enqueueChunk()
 	}
 }

@@ -3,6 +3,7 @@ package txn
 import (
 	"errors"
 
+	"github.com/jorvik-market/jorvik/internal/base/flow"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
@@ -31,7 +32,9 @@ type Transaction struct {
 	// CommitDeadline, if set, is the lowest commit_ts that gives ErrCommitDeadline.
 	CommitDeadline keyspace.Timestamp
 	Class          Class
-	Handler        Handler
+	// Caller, which may be nil, is charged for the transaction's share of an overloaded resource.
+	Caller  *flow.Caller
+	Handler Handler
 }
 
 // Class selects a transaction's admission queue.

@@ -70,11 +70,11 @@ func (a *Authenticator) Authorize(header string, required Role) error {
 		return nil
 	}
 	_, record := a.findToken(header)
-	if record.role == 0 {
+	if record.Role == 0 {
 		return ErrUnauthenticated
 	}
-	if record.role < required {
-		return fmt.Errorf("%w: token %q has role %s, the call needs role %s", ErrPermissionDenied, record.name, record.role, required)
+	if record.Role < required {
+		return fmt.Errorf("%w: token %q has role %s, the call needs role %s", ErrPermissionDenied, record.Name, record.Role, required)
 	}
 	return nil
 }
@@ -88,19 +88,27 @@ func (a *Authenticator) IdentifyToken(header string) (TokenID, Role) {
 		return TokenID{}, RoleAdmin
 	}
 	id, record := a.findToken(header)
-	return id, record.role
+	return id, record.Role
+}
+
+// GetToken returns the zero Token unless id is valid.
+func (a *Authenticator) GetToken(id TokenID) Token {
+	if !a.IsEnabled() {
+		return Token{}
+	}
+	return a.source.current.Load().table[tokenHash(id)]
 }
 
 // SnapshotRoles returns a lookup of the tokens' present roles that never waits for the file. It needs IsEnabled.
 func (a *Authenticator) SnapshotRoles() func(TokenID) Role {
 	table := a.source.getTokens()
-	return func(id TokenID) Role { return table[tokenHash(id)].role }
+	return func(id TokenID) Role { return table[tokenHash(id)].Role }
 }
 
-func (a *Authenticator) findToken(header string) (TokenID, tokenRecord) {
+func (a *Authenticator) findToken(header string) (TokenID, Token) {
 	table, token := a.source.getTokens(), parseAuthorization(header)
 	if token == "" {
-		return TokenID{}, tokenRecord{}
+		return TokenID{}, Token{}
 	}
 	hash := sha256.Sum256([]byte(token))
 	return hash, table[hash]

@@ -10,6 +10,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -42,12 +43,17 @@ func ParseRole(name string) (Role, error) {
 // tokenHash is what is stored of a token. Tokens are random, so a fast hash is enough.
 type tokenHash [sha256.Size]byte
 
-type tokenRecord struct {
-	name string
-	role Role
+// Token is what a token file says of one token.
+type Token struct {
+	Name string
+	Role Role
+	// MaxRate, unless zero, limits the token's order attempts a second at each gateway.
+	MaxRate int
 }
 
-type tokenTable map[tokenHash]tokenRecord
+const maxRatePrefix = "max-rate="
+
+type tokenTable map[tokenHash]Token
 
 func (t tokenTable) containsAll(other tokenTable) bool {
 	for hash := range other {
@@ -58,7 +64,7 @@ func (t tokenTable) containsAll(other tokenTable) bool {
 	return true
 }
 
-// parseTokenFile reads lines of the form "NAME ROLE SHA256". A # starts a comment.
+// parseTokenFile reads lines of the form "NAME ROLE SHA256 [max-rate=N]". A # starts a comment.
 // It returns the tokens of all valid lines, and the error of the first invalid one.
 func parseTokenFile(content string) (table tokenTable, firstErr error) {
 	table = tokenTable{}
@@ -75,8 +81,16 @@ func parseTokenFile(content string) (table tokenTable, firstErr error) {
 
 // addLine's errors do not quote the fields, which may be a token pasted by mistake.
 func (t tokenTable) addLine(fields []string) error {
-	if len(fields) != 3 {
-		return fmt.Errorf("found %d fields, expected NAME ROLE SHA256", len(fields))
+	if len(fields) < 3 || len(fields) > 4 {
+		return fmt.Errorf("found %d fields, expected NAME ROLE SHA256 [max-rate=N]", len(fields))
+	}
+	var maxRate int
+	if len(fields) == 4 {
+		digits, hasPrefix := strings.CutPrefix(fields[3], maxRatePrefix)
+		var err error
+		if maxRate, err = strconv.Atoi(digits); !hasPrefix || err != nil || maxRate < 1 {
+			return errors.New("the fourth field is not max-rate=N with a positive integer")
+		}
 	}
 	role, err := ParseRole(fields[1])
 	if err != nil {
@@ -87,8 +101,8 @@ func (t tokenTable) addLine(fields []string) error {
 		return errors.New("the third field is not a hexadecimal SHA-256 hash")
 	}
 	earlier, isDuplicate := t[tokenHash(hash)]
-	if !isDuplicate || role < earlier.role {
-		t[tokenHash(hash)] = tokenRecord{name: fields[0], role: role}
+	if !isDuplicate || role < earlier.Role {
+		t[tokenHash(hash)] = Token{Name: fields[0], Role: role, MaxRate: maxRate}
 	}
 	if isDuplicate {
 		return errors.New("an earlier line has the same hash")
@@ -98,7 +112,8 @@ func (t tokenTable) addLine(fields []string) error {
 
 // CreateToken returns a new token and appends its hash to the file at path,
 // which it creates if necessary.
-func CreateToken(path, name string, role Role) (string, error) {
+func CreateToken(path string, settings Token) (string, error) {
+	name := settings.Name
 	if !tokenNamePattern.MatchString(name) {
 		return "", fmt.Errorf("token name %q must be 1 to 64 letters, digits or . _ @ -, and start with a letter or digit", name)
 	}
@@ -111,12 +126,15 @@ func CreateToken(path, name string, role Role) (string, error) {
 		return "", fmt.Errorf("%s: %w", path, err)
 	}
 	for _, record := range table {
-		if record.name == name {
+		if record.Name == name {
 			return "", fmt.Errorf("%s already has a token named %q; delete its line to revoke it", path, name)
 		}
 	}
 	token := "jorvik_" + rand.Text()
-	line := fmt.Sprintf("%s %s %x\n", name, role, sha256.Sum256([]byte(token)))
+	line := fmt.Sprintf("%s %s %x", name, settings.Role, sha256.Sum256([]byte(token)))
+	if settings.MaxRate > 0 {
+		line += " " + maxRatePrefix + strconv.Itoa(settings.MaxRate)
+	}
 	if len(content) > 0 && content[len(content)-1] != '\n' {
 		line = "\n" + line
 	}
@@ -124,7 +142,7 @@ func CreateToken(path, name string, role Role) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	_, err = file.WriteString(line)
+	_, err = file.WriteString(line + "\n")
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return "", err
 	}

@@ -19,7 +19,7 @@ import (
 func createAuthenticator(t testing.TB) (*Authenticator, map[Role]string) {
 	path, tokens := filepath.Join(t.TempDir(), "tokens"), map[Role]string{}
 	for role := RoleRead; role <= RoleAdmin; role++ {
-		token, err := CreateToken(path, role.String()+"-caller", role)
+		token, err := CreateToken(path, Token{Name: role.String() + "-caller", Role: role})
 		require.NoError(t, err)
 		tokens[role] = token
 	}
@@ -70,7 +70,7 @@ func TestCreatedTokenTakesEffect(t *testing.T) {
 
 		_, withoutFirstLine, _ := strings.Cut(strings.TrimSpace(string(content)), "\n")
 		require.NoError(t, os.WriteFile(path, []byte(withoutFirstLine), 0o600))
-		added, err := CreateToken(path, "added", RoleOrder)
+		added, err := CreateToken(path, Token{Name: "added", Role: RoleOrder})
 		require.NoError(t, err)
 		time.Sleep(maxTokenAge)
 		require.Zero(t, getGrantedRole(authenticator, tokens[RoleRead]))
@@ -126,7 +126,7 @@ func TestUnreadableTokenFileKeepsTokensWhileUnchanged(t *testing.T) {
 	source := &tokenSource{path: t.TempDir()}
 	fileInfo, err := os.Stat(source.path)
 	require.NoError(t, err)
-	previous := &tokenSnapshot{table: tokenTable{{1}: {role: RoleRead}}, fileInfo: fileInfo}
+	previous := &tokenSnapshot{table: tokenTable{{1}: {Role: RoleRead}}, fileInfo: fileInfo}
 	next := source.readFile(previous)
 	require.Error(t, next.err)
 	require.Equal(t, previous.table, next.table)
@@ -160,8 +160,20 @@ func TestIdleProcessRefusesRevokedTokenToConcurrentCallers(t *testing.T) {
 func TestCreateTokenRefusesBadNames(t *testing.T) {
 	authenticator, _ := createAuthenticator(t)
 	for _, name := range []string{"", "two words", "line\nbreak", "#comment", "read-caller"} {
-		_, err := CreateToken(authenticator.source.path, name, RoleRead)
+		_, err := CreateToken(authenticator.source.path, Token{Name: name, Role: RoleRead})
 		require.Error(t, err, name)
+	}
+}
+
+func TestMaxRateMustBeAPositiveInteger(t *testing.T) {
+	line := strings.TrimSpace(formatTokenLine("a", "order"))
+	table, err := parseTokenFile(line + " max-rate=500 # bots")
+	require.NoError(t, err)
+	require.Equal(t, 500, table[sha256.Sum256([]byte("a"))].MaxRate)
+	for _, field := range []string{"500", "max-rate=0", "max-rate=1.5", "max-rate=", "max-rate=1 max-rate=2"} {
+		table, err := parseTokenFile(line + " " + field)
+		require.ErrorContains(t, err, "max-rate=N", field)
+		require.Empty(t, table)
 	}
 }
 
@@ -172,7 +184,7 @@ func FuzzParseTokenFile(f *testing.F) {
 	f.Fuzz(func(t *testing.T, content string) {
 		table, _ := parseTokenFile(content)
 		for hash, record := range table {
-			require.Regexp(t, fmt.Sprintf(`(?m)^[^#\n]*%s[^#\n]+(?i)%x`, record.role, hash), content)
+			require.Regexp(t, fmt.Sprintf(`(?m)^[^#\n]*%s[^#\n]+(?i)%x`, record.Role, hash), content)
 		}
 		withInvalidLine, err := parseTokenFile(content + "\njorvik_PASTED")
 		require.Error(t, err)

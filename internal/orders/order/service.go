@@ -15,6 +15,7 @@ type (
 	Outcome           = schema.Outcome
 	PlacementBatch    = write.PlacementBatch
 	DecodedPlacements = write.DecodedPlacements
+	Quota             = write.Quota
 	RequestBuffer     = write.RequestBuffer
 	Batches           = write.Batches
 	BatchReply        = write.BatchReply
@@ -40,7 +41,7 @@ const (
 var ErrOverloaded = apierror.ErrOverloaded
 
 // FailPlacements finishes every order of batch with err.
-func FailPlacements(batch PlacementBatch, err error) { write.FailPlacements(batch, err) }
+func FailPlacements(batch PlacementBatch, err error) { write.FailPlacements(batch, 0, err) }
 
 // Coordinator is the part of *txn.Coordinator that the service uses.
 type Coordinator interface {

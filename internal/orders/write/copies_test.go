@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/base/flow"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/kv/txn"
 	"github.com/jorvik-market/jorvik/internal/orders/ordertest"
@@ -48,7 +49,7 @@ func newCopyFixture(t *testing.T) *copyFixture {
 	return f
 }
 
-func (f *copyFixture) IsOverloaded() bool { return false }
+func (f *copyFixture) IsOverloaded(*flow.Caller) bool { return false }
 
 func (f *copyFixture) Submit(transactions []txn.Transaction) {
 	f.transactions = append(f.transactions, transactions...)
@@ -222,7 +223,7 @@ type concurrentCoordinator struct {
 	transactionCount atomic.Int64
 }
 
-func (*concurrentCoordinator) IsOverloaded() bool { return false }
+func (*concurrentCoordinator) IsOverloaded(*flow.Caller) bool { return false }
 
 func (c *concurrentCoordinator) Submit(transactions []txn.Transaction) {
 	c.transactionCount.Add(int64(len(transactions)))
@@ -257,7 +258,7 @@ func TestConcurrentCopiesStartOneTransactionPerOrder(t *testing.T) {
 // immediateCoordinator commits every transaction before SubmitSequence returns.
 type immediateCoordinator struct{ Coordinator }
 
-func (immediateCoordinator) IsOverloaded() bool { return false }
+func (immediateCoordinator) IsOverloaded(*flow.Caller) bool { return false }
 
 func (immediateCoordinator) SubmitSequence(_ int, transactions iter.Seq[*txn.Transaction]) {
 	for transaction := range transactions {
@@ -277,11 +278,12 @@ func newBatchPlacer(service *Writer, name string, batchSize, orderCount int) fun
 	for index := range requests {
 		requests[index] = ordertest.NewRequest("", 1)
 	}
+	batch := &DecodedPlacements{Requests: requests, Finish: func(int, schema.Outcome, error) {}}
 	return func() {
 		for _, request := range requests {
 			request.OrderId, offset = orderIDs[offset:offset+idSize], (offset+idSize)%len(orderIDs)
 		}
-		service.PlaceOrders(&DecodedPlacements{Requests: requests, Finish: func(int, schema.Outcome, error) {}})
+		service.PlaceOrders(batch, Quota{})
 	}
 }
 
@@ -319,10 +321,10 @@ func BenchmarkCopyTable(b *testing.B) {
 		placements := make([]placement, 10_000)
 		for index := 0; iterations.Next(); index++ {
 			p := &placements[index%len(placements)]
-			if p.writer != nil {
+			if p.hash != 0 {
 				service.unregisterPlacement(p, committedResult)
 			}
-			if p.writer, p.hash = service, rand.Uint64(); !service.registerPlacement(p) {
+			if p.hash = rand.Uint64(); !service.registerPlacement(p) {
 				b.Error("a new order was taken for a copy")
 				return
 			}

@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/base/flow"
 	"github.com/jorvik-market/jorvik/internal/base/prefetch"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/kv/txn"
@@ -55,6 +56,14 @@ func (d *DecodedPlacements) FinishPlacement(index int, _ string, outcome schema.
 	d.Finish(index, outcome, err)
 }
 
+// Quota says what the caller of a batch may use. The zero value has no limit, and shares with all other zero values.
+type Quota struct {
+	Caller *flow.Caller
+	// The last ExcessCount orders are refused with ExcessError.
+	ExcessCount int
+	ExcessError error
+}
+
 // PlaceOrder implements OrderService.PlaceOrder.
 func (w *Writer) PlaceOrder(request *jorvikv1.PlaceOrderRequest, done func(*jorvikv1.PlaceOrderResponse, error)) {
 	finish := func(_ int, outcome schema.Outcome, err error) {
@@ -64,27 +73,29 @@ func (w *Writer) PlaceOrder(request *jorvikv1.PlaceOrderRequest, done func(*jorv
 		}
 		done(outcome.BuildPlacementResponse(), nil)
 	}
-	w.PlaceOrders(&DecodedPlacements{Requests: []*jorvikv1.PlaceOrderRequest{request}, Finish: finish})
+	w.PlaceOrders(&DecodedPlacements{Requests: []*jorvikv1.PlaceOrderRequest{request}, Finish: finish}, Quota{})
 }
 
-// FailPlacements finishes every order of batch with err.
-func FailPlacements(batch PlacementBatch, err error) {
-	for index := range batch.GetOrderCount() {
+// FailPlacements finishes the orders of batch from start on with err.
+func FailPlacements(batch PlacementBatch, start int, err error) {
+	for index := start; index < batch.GetOrderCount(); index++ {
 		batch.FinishPlacement(index, batch.GetOrderID(index), schema.Outcome{}, err)
 	}
 }
 
 // PlaceOrders places each request in its own transaction, unless it is a copy (copies.go).
 // It allocates for the batch, and not for each valid, new request.
-func (w *Writer) PlaceOrders(batch PlacementBatch) {
-	if w.Coordinator.IsOverloaded() {
-		FailPlacements(batch, apierror.ErrOverloaded)
+func (w *Writer) PlaceOrders(batch PlacementBatch, quota Quota) {
+	if w.Coordinator.IsOverloaded(quota.Caller) {
+		FailPlacements(batch, 0, apierror.ErrOverloaded)
 		return
 	}
-	placements := make([]placement, batch.GetOrderCount())
+	placements := make([]placement, batch.GetOrderCount()-quota.ExcessCount)
+	FailPlacements(batch, len(placements), quota.ExcessError)
+	call := &placementCall{writer: w, batch: batch, caller: quota.Caller}
 	for index := range placements {
 		p := &placements[index]
-		p.writer, p.batch, p.index, p.orderID = w, batch, index, batch.GetOrderID(index)
+		p.placementCall, p.index, p.orderID = call, index, batch.GetOrderID(index)
 		if p.hash = xxhash.Sum64String(p.orderID); index < prefetch.GroupSize {
 			prefetch.Object(w.copies.getBucket(p.hash))
 		}
@@ -119,10 +130,16 @@ var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
 func takeScratch() *scratch { return scratches.Get().(*scratch) }
 
-// placement is the txn.Handler of one order. It fills a cache line.
+// placementCall is what the orders of one call of PlaceOrders share.
+type placementCall struct {
+	writer *Writer
+	batch  PlacementBatch
+	caller *flow.Caller
+}
+
+// placement is the txn.Handler of one order.
 type placement struct {
-	writer  *Writer
-	batch   PlacementBatch
+	*placementCall
 	index   int
 	orderID string
 	hash    uint64     // Of the order ID.
@@ -133,7 +150,9 @@ type placement struct {
 func (p *placement) buildTransaction(scratch *scratch, request *jorvikv1.PlaceOrderRequest) []txn.Transaction {
 	scratch.keys.Buffer = scratch.keys.Buffer[:0]
 	scratch.mutations = rules.AppendPlacementMutations(scratch.mutations[:0], &scratch.keys, request)
-	scratch.transaction[0] = txn.Transaction{Mutations: scratch.mutations, MayCommitFast: true, Class: txn.ClassFaultInjected, Handler: p}
+	scratch.transaction[0] = txn.Transaction{
+		Mutations: scratch.mutations, MayCommitFast: true, Class: txn.ClassFaultInjected, Caller: p.caller, Handler: p,
+	}
 	return scratch.transaction[:]
 }
 

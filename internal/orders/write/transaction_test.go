@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/base/flow"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/wire"
 	"github.com/jorvik-market/jorvik/internal/kv"
@@ -26,7 +27,7 @@ type transactionRecorder struct {
 	transactions []txn.Transaction
 }
 
-func (*transactionRecorder) IsOverloaded() bool { return false }
+func (*transactionRecorder) IsOverloaded(*flow.Caller) bool { return false }
 
 func (r *transactionRecorder) Submit(transactions []txn.Transaction) {
 	r.transactions = append(r.transactions, transactions...)

@@ -77,7 +77,7 @@ func (b Batches) run(request BatchRequest, target jorvikv1.OrderState, done func
 }
 
 func (b *transitionBatch) startOrders(indexes []int) {
-	if b.writer.Runtime.Now() <= b.deadline && !b.writer.Coordinator.IsOverloaded() {
+	if b.writer.Runtime.Now() <= b.deadline && !b.writer.Coordinator.IsOverloaded(nil) {
 		b.start(indexes)
 		return
 	}

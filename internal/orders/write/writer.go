@@ -3,6 +3,7 @@ package write
 import (
 	"iter"
 
+	"github.com/jorvik-market/jorvik/internal/base/flow"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/loop"
 	"github.com/jorvik-market/jorvik/internal/kv/txn"
@@ -10,7 +11,7 @@ import (
 
 // Coordinator is the part of *txn.Coordinator that a Writer uses.
 type Coordinator interface {
-	IsOverloaded() bool
+	IsOverloaded(caller *flow.Caller) bool
 	txn.Submitter
 	SubmitSequence(maxCount int, transactions iter.Seq[*txn.Transaction])
 	LookUp(lookups []*txn.Lookup)

@@ -72,7 +72,7 @@ type refusingStore struct {
 	*simenv.Simulator
 }
 
-func (refusingStore) IsOverloaded() bool { return false }
+func (refusingStore) IsOverloaded(*flow.Caller) bool { return false }
 
 func (r refusingStore) Inspect(key []byte, done func(txn.Result)) {
 	if bytes.Contains(key, []byte("unavailable")) {

@@ -88,11 +88,11 @@ func (r *FieldReader) mergeField(message interface{ UnmarshalVT([]byte) error })
 	r.fail(message.UnmarshalVT(r.data[r.fieldStart:r.Offset]))
 }
 
-// CountFields counts the fields of a message that have tag, or all if tag is 0. It stops above limit.
+// CountFields counts the fields of a message that have tag. It stops above limit.
 func CountFields(message []byte, tag uint64, limit int) (count int, err error) {
 	var fields FieldReader
 	for fields.Open(message, 0, len(message)); count <= limit && fields.Next(); {
-		if tag == 0 || fields.Tag == tag {
+		if fields.Tag == tag {
 			count++
 		}
 	}

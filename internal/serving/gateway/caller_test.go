@@ -40,7 +40,7 @@ func startTokenFixture(t *testing.T) *tokenFixture {
 	t.Parallel()
 	f := &tokenFixture{tokenFile: filepath.Join(t.TempDir(), "tokens"), authorizations: map[security.Role]string{}}
 	for role := security.RoleStock; role <= security.RoleAdmin; role++ {
-		token, err := security.CreateToken(f.tokenFile, role.String(), role)
+		token, err := security.CreateToken(f.tokenFile, security.Token{Name: role.String(), Role: role})
 		require.NoError(t, err)
 		f.authorizations[role] = "Bearer " + token
 	}

@@ -155,9 +155,7 @@ func (g *Gateway) startServers() {
 		Listener: g.config.HTTPListener, TLS: g.config.Credentials.Public, Policy: g.policy, Traffic: g.traffic,
 		Logger: g.config.Logger, CheckReady: g.CheckReady,
 		Orders: orders, Catalog: catalog, Admin: admin, WatchOrders: g.watchOrders, WatchItems: g.watchItems,
-		PlaceAuthorizedOrder: func(ctx context.Context, request *jorvikv1.PlaceOrderRequest) (*jorvikv1.PlaceOrderResponse, error) {
-			return runWrite(ctx, g, g.placeOrder, request)
-		},
+		PlaceAuthorizedOrder: g.placeAuthorizedOrder,
 	})
 }
 

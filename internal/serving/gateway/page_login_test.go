@@ -23,7 +23,7 @@ func TestStatusPageAsksOnceForAnotherToken(t *testing.T) {
 		name string
 		role security.Role
 	}{{"too-low", security.RoleStock}, {"revoked", security.RoleRead}, {"valid", security.RoleRead}} {
-		password, err := security.CreateToken(tokenFile, token.name, token.role)
+		password, err := security.CreateToken(tokenFile, security.Token{Name: token.name, Role: token.role})
 		require.NoError(t, err)
 		passwords <- password
 	}

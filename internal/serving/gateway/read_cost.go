@@ -13,7 +13,7 @@ func estimateReadCost[Request any](request Request) int64 {
 		return min(max(int64(request.GetPageSize()), defaultPageSize), jorvikv1.MaxBatchSize)
 	}
 	switch request := any(request).(type) {
-	case *jorvikv1.PlaceOrderRequest:
+	case *jorvikv1.PlaceOrderRequest, *jorvikv1.BatchPlaceOrdersRequest:
 		return 0
 	case *jorvikv1.GetOrderRequest, *jorvikv1.CaptureOrderRequest, *jorvikv1.CancelOrderRequest, *jorvikv1.RefundOrderRequest:
 		return budget.StoredOrderCost

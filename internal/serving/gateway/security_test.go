@@ -74,7 +74,7 @@ func TestEachRoleIsRefusedWhatItLacks(t *testing.T) {
 	tokens := map[security.Role]string{noRole: "unknown"}
 	var err error
 	for role := security.RoleStock; role <= security.RoleAdmin; role++ {
-		tokens[role], err = security.CreateToken(tokenFile, role.String(), role)
+		tokens[role], err = security.CreateToken(tokenFile, security.Token{Name: role.String(), Role: role})
 		require.NoError(t, err)
 	}
 	f := startGateway(t, startCluster(t, 1), func(config *Config) {
@@ -121,7 +121,7 @@ func TestEachRoleIsRefusedWhatItLacks(t *testing.T) {
 func TestRevokedTokenEndsItsStream(t *testing.T) {
 	t.Parallel()
 	tokenFile := filepath.Join(t.TempDir(), "tokens")
-	token, err := security.CreateToken(tokenFile, "checkout", security.RoleOrder)
+	token, err := security.CreateToken(tokenFile, security.Token{Name: "checkout", Role: security.RoleOrder})
 	require.NoError(t, err)
 	f := startGateway(t, startCluster(t, 1), func(config *Config) {
 		config.Authenticator, err = security.Options{}.LoadAuthenticator(tokenFile)

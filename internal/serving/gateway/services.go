@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"math"
-	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"google.golang.org/protobuf/proto"
@@ -12,7 +11,6 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/network/security"
 	"github.com/jorvik-market/jorvik/internal/orders/order"
-	"github.com/jorvik-market/jorvik/internal/serving/gateway/traffic"
 )
 
 // The Unsafe embeddings make a new RPC without a method here a compile error.
@@ -30,23 +28,6 @@ type (
 		*Gateway
 	}
 )
-
-// placeOrder is order.Service.PlaceOrder with the result recorded as traffic.
-func (g *Gateway) placeOrder(request *jorvikv1.PlaceOrderRequest, done func(*jorvikv1.PlaceOrderResponse, error)) {
-	receivedAt := time.Now()
-	g.orders.PlaceOrder(request, func(response *jorvikv1.PlaceOrderResponse, err error) {
-		tally := g.traffic.BeginTally()
-		if tally.AddAnswer(traffic.ClassifyResult(response.GetOutcome().GetStatus(), err), receivedAt) {
-			g.traffic.SampleItems(request)
-		}
-		tally.Commit()
-		done(response, err)
-	})
-}
-
-func (s orderServer) PlaceOrder(ctx context.Context, request *jorvikv1.PlaceOrderRequest) (*jorvikv1.PlaceOrderResponse, error) {
-	return invokeWrite(ctx, s.Gateway, security.RoleOrder, s.placeOrder, request)
-}
 
 func (s orderServer) PlaceOrders(stream jorvikv1.OrderService_PlaceOrdersServer) error {
 	return s.orderStreams.ServeStream(stream)

@@ -53,7 +53,7 @@ func TestProfilesNeedAdminToken(t *testing.T) {
 	const local, url = "127.0.0.1:50000", "http://127.0.0.1:7401/debug/pprof/"
 	tokenFile := filepath.Join(t.TempDir(), "tokens")
 	createHeader := func(role security.Role) http.Header {
-		token, err := security.CreateToken(tokenFile, role.String(), role)
+		token, err := security.CreateToken(tokenFile, security.Token{Name: role.String(), Role: role})
 		require.NoError(t, err)
 		return http.Header{"Authorization": {"Bearer " + token}}
 	}

@@ -8,6 +8,20 @@ import (
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 )
 
+// BatchPlaceOrders implements OrderService.
+func (s *Store) BatchPlaceOrders(ctx context.Context, request *jorvikv1.BatchPlaceOrdersRequest) (*jorvikv1.BatchPlaceOrdersResponse, error) {
+	response := &jorvikv1.BatchPlaceOrdersResponse{}
+	for index, placed := range request.Orders {
+		single, err := s.PlaceOrder(ctx, placed)
+		failure := status.Convert(err)
+		response.Results = append(response.Results, &jorvikv1.PlaceOrderResult{
+			OrderId: placed.OrderId, Sequence: uint64(index), Outcome: single.GetOutcome(), State: single.GetState(),
+			ErrorCode: int32(failure.Code()), ErrorMessage: failure.Message(),
+		})
+	}
+	return response, nil
+}
+
 // BatchCaptureOrders implements OrderService.
 func (s *Store) BatchCaptureOrders(ctx context.Context, request *jorvikv1.BatchCaptureOrdersRequest) (*jorvikv1.BatchCaptureOrdersResponse, error) {
 	response := &jorvikv1.BatchCaptureOrdersResponse{}

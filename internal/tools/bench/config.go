@@ -26,6 +26,7 @@ const (
 	InterfaceUnary  Interface = "unary"
 	InterfaceStub   Interface = "stub" // Unary calls through the generated grpc-go stub.
 	InterfaceHTTP   Interface = "http"
+	InterfaceBatch  Interface = "batch"  // HTTP requests to /v1/orders:batchPlace.
 	InterfaceClient Interface = "client" // Streams through package client.
 )
 
@@ -36,7 +37,7 @@ type Config struct {
 	Interface Interface
 
 	Connection    client.Config // Only the addresses and credentials are used.
-	HTTPAddresses []string      // For InterfaceHTTP.
+	HTTPAddresses []string      // For InterfaceHTTP and InterfaceBatch.
 
 	Prefix     string // Starts or seeds every identifier.
 	Seed       uint64 // Determines the contents of orders.
@@ -69,9 +70,9 @@ func (c Config) Validate() error {
 		return err
 	}
 	switch {
-	case !slices.Contains([]Interface{InterfaceStream, InterfaceUnary, InterfaceStub, InterfaceHTTP, InterfaceClient}, c.Interface):
-		return fmt.Errorf("interface is %q, expected stream, unary, stub, http or client", c.Interface)
-	case c.Interface == InterfaceHTTP && len(c.HTTPAddresses) == 0:
+	case !slices.Contains([]Interface{InterfaceStream, InterfaceUnary, InterfaceStub, InterfaceHTTP, InterfaceBatch, InterfaceClient}, c.Interface):
+		return fmt.Errorf("interface is %q, expected stream, unary, stub, http, batch or client", c.Interface)
+	case c.Interface.usesHTTP() && len(c.HTTPAddresses) == 0:
 		return errors.New("the http interface needs the HTTP address of a gateway")
 	case len(c.Connection.Addresses) == 0:
 		return errors.New("no gateway address")
@@ -109,3 +110,5 @@ func (c Config) checkShares(spec Spec) error {
 	}
 	return nil
 }
+
+func (i Interface) usesHTTP() bool { return i == InterfaceHTTP || i == InterfaceBatch }

@@ -53,21 +53,41 @@ func (r *httpResponse) read(reader *bufio.Reader) error {
 	return err
 }
 
-func (r *httpResponse) decodePlacement() (*jorvikv1.PlaceOrderResponse, error) {
+// getError returns the gRPC error that corresponds to the status.
+func (r *httpResponse) getError() error {
 	switch r.statusCode {
 	case http.StatusOK:
+		return nil
 	case http.StatusTooManyRequests:
-		return nil, status.Error(codes.ResourceExhausted, string(r.body))
+		return status.Error(codes.ResourceExhausted, string(r.body))
 	case http.StatusServiceUnavailable, http.StatusGatewayTimeout:
-		return nil, status.Error(codes.Unavailable, string(r.body))
+		return status.Error(codes.Unavailable, string(r.body))
 	default:
-		return nil, status.Errorf(codes.Unknown, "HTTP status %d: %s", r.statusCode, r.body)
+		return status.Errorf(codes.Unknown, "HTTP status %d: %s", r.statusCode, r.body)
+	}
+}
+
+const committedOutcomePrefix = `{"status":"OUTCOME_STATUS_COMMITTED","commit_ts":"`
+
+// cutCommit removes from text a prefix that ends with committedOutcomePrefix, the rest of that outcome, and suffix.
+func cutCommit(text, prefix []byte, suffix string) (commitTS uint64, rest []byte, isCommit bool) {
+	rest, hasPrefix := bytes.CutPrefix(text, prefix)
+	digits, rest, _ := bytes.Cut(rest, []byte(`"`))
+	rest, hasOutcome := bytes.CutPrefix(rest, []byte(`,"reject_reason":"REJECT_REASON_UNSPECIFIED","item_id":""}`))
+	commitTS, err := strconv.ParseUint(string(digits), 10, 64)
+	if !hasPrefix || !hasOutcome || err != nil || digits[0] == '0' || string(rest[:min(len(rest), len(suffix))]) != suffix {
+		return 0, nil, false
+	}
+	return commitTS, rest[len(suffix):], true
+}
+
+func (r *httpResponse) decodePlacement() (*jorvikv1.PlaceOrderResponse, error) {
+	if err := r.getError(); err != nil {
+		return nil, err
 	}
 	placed := &jorvikv1.PlaceOrderResponse{}
-	digits, hasPrefix := bytes.CutPrefix(r.body, []byte(`{"outcome":{"status":"OUTCOME_STATUS_COMMITTED","commit_ts":"`))
-	digits, hasSuffix := bytes.CutSuffix(digits, []byte(`","reject_reason":"REJECT_REASON_UNSPECIFIED","item_id":""},"state":"ORDER_STATE_HELD"}`))
-	commitTS, err := strconv.ParseUint(string(digits), 10, 64)
-	if !hasPrefix || !hasSuffix || err != nil || digits[0] == '0' {
+	commitTS, rest, isCommit := cutCommit(r.body, []byte(`{"outcome":`+committedOutcomePrefix), `,"state":"ORDER_STATE_HELD"}`)
+	if !isCommit || len(rest) > 0 {
 		return placed, protojson.Unmarshal(r.body, placed)
 	}
 	placed.State = jorvikv1.OrderState_ORDER_STATE_HELD

@@ -44,10 +44,11 @@ type httpConnection struct {
 	usedAt        time.Time
 	request, body []byte
 	response      httpResponse
+	batch         *httpBatch // Nil until the first batch.
 }
 
 // openHTTPPool connects before the measurement, as a service's pool has before a sale. It has a
-// connection for each order that is due within LatencyLimit at peakRate.
+// connection for each request that is due within LatencyLimit at peakRate.
 func openHTTPPool(ctx context.Context, config Config, peakRate float64) *httpPool {
 	count := min(max(int(peakRate*LatencyLimit.Seconds()), minHTTPConnectionCount), maxHTTPConnectionsPerGateway*len(config.HTTPAddresses))
 	p := &httpPool{config: config, idle: make(chan *httpConnection, count)}

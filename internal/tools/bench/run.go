@@ -35,7 +35,7 @@ type run struct {
 	ctx        context.Context // Cancelled when the measurement ends.
 	start      time.Time
 	gateways   *gatewaypool.Pool
-	httpPool   *httpPool      // For InterfaceHTTP.
+	httpPool   *httpPool      // For InterfaceHTTP and InterfaceBatch.
 	client     *client.Client // For InterfaceClient.
 	callClient *client.Client // The same with retries, without which reads and captures are not batched.
 	senders    []*sender
@@ -136,8 +136,12 @@ func (r *run) open(ctx context.Context) (err error) {
 	if r.Interface == InterfaceClient {
 		return r.openClient()
 	}
-	if r.Interface == InterfaceHTTP {
-		r.httpPool = openHTTPPool(ctx, r.Config, r.getPeakRate())
+	if r.Interface.usesHTTP() {
+		requestRate := r.getPeakRate()
+		if r.Interface == InterfaceBatch {
+			requestRate = float64(len(r.senders)) / sendInterval.Seconds()
+		}
+		r.httpPool = openHTTPPool(ctx, r.Config, requestRate)
 	}
 	return nil
 }
@@ -183,7 +187,7 @@ func (r *run) chooseSenderCount() int {
 	switch r.Interface {
 	case InterfaceStream:
 		senderRate = streamSenderRate
-	case InterfaceClient:
+	case InterfaceClient, InterfaceBatch:
 		senderRate = clientSenderRate
 	default:
 	}

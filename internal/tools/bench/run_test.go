@@ -54,7 +54,7 @@ order_ids: long_prefix
 
 // startTranscoder serves the first gateway of config over HTTP/JSON.
 func startTranscoder(t *testing.T, config client.Config) (address string) {
-	mux := runtime.NewServeMux()
+	mux := runtime.NewServeMux(runtime.WithWriteContentLength())
 	require.NoError(t, jorvikv1.RegisterOrderServiceHandlerFromEndpoint(t.Context(), mux, config.Addresses[0], config.GetDialOptions()))
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
@@ -80,7 +80,7 @@ func TestBenchStopsWaitingAtItsTimeout(t *testing.T) {
 }
 
 func TestRunAcceptsCorrectStore(t *testing.T) {
-	for _, name := range []Interface{InterfaceStream, InterfaceUnary, InterfaceStub, InterfaceHTTP, InterfaceClient} {
+	for _, name := range []Interface{InterfaceStream, InterfaceUnary, InterfaceStub, InterfaceHTTP, InterfaceBatch, InterfaceClient} {
 		t.Run(string(name), func(t *testing.T) {
 			config := newTestConfig(t, everyFeature, nil)
 			config.Interface, config.HTTPAddresses = name, []string{startTranscoder(t, config.Connection)}

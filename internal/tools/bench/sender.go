@@ -62,6 +62,8 @@ func (s *sender) newTransport(gatewayIndex int) transport {
 	switch s.Interface {
 	case InterfaceHTTP:
 		return newCallTransport(s, s.httpPool.placeOrder)
+	case InterfaceBatch:
+		return newHTTPBatchTransport(s)
 	case InterfaceClient:
 		return &clientTransport{sender: s}
 	case InterfaceUnary:

@@ -14,6 +14,7 @@ func newTokenCommand() *cobra.Command {
 
 func newTokenCreateCommand() *cobra.Command {
 	var path, name, roleName string
+	var maxRate int
 	command := &cobra.Command{
 		Use:   "create --token-file FILE --name NAME --role ROLE",
 		Short: "Create an API token and print it",
@@ -29,7 +30,10 @@ func newTokenCreateCommand() *cobra.Command {
 			if err != nil {
 				return newUsageError("%v", err)
 			}
-			token, err := security.CreateToken(path, name, role)
+			if cmd.Flags().Changed("max-rate") && maxRate < 1 {
+				return newUsageError("--max-rate is %d; the minimum is 1", maxRate)
+			}
+			token, err := security.CreateToken(path, security.Token{Name: name, Role: role, MaxRate: maxRate})
 			if err != nil {
 				return err
 			}
@@ -41,5 +45,6 @@ func newTokenCreateCommand() *cobra.Command {
 	flags.StringVar(&path, "token-file", "", "`file` of token hashes, created if absent")
 	flags.StringVar(&name, "name", "", "`name` that identifies the token in the file and in errors")
 	flags.StringVar(&roleName, "role", "", "`role` of the token: stock, read, order or admin")
+	flags.IntVar(&maxRate, "max-rate", 0, "`count` of order attempts a second that each gateway accepts (default unlimited)")
 	return command
 }

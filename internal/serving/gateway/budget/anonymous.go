@@ -82,14 +82,19 @@ func (c *Connection) makeAnonymousLocked() {
 	c.Input.changeOwner(Owner{AnonymousEntry: entry})
 }
 
-// AdmitCaller gives the connection the lowest class of its callers, and returns the Owner of one call.
-func (c *Connection) AdmitCaller(authenticator *security.Authenticator, authorization []string) Owner {
+// AdmitCaller gives the connection the lowest class of its callers. It returns the Owner of one
+// call, and its Caller, which is nil without a valid token.
+func (c *Connection) AdmitCaller(authenticator *security.Authenticator, authorization []string) (Owner, *Caller) {
 	token, role := authenticator.IdentifyToken(cmp.Or(authorization...))
 	class := classifyRole(role)
-	if authenticator.IsEnabled() && class != ClassPublic {
+	var caller *Caller
+	if !authenticator.IsEnabled() {
+		caller = &c.caller
+	} else if class != ClassPublic {
 		c.addToken(token, class)
+		caller = c.limiter.callers.getCaller(authenticator, token)
 	}
-	return Owner{Class: class, AnonymousEntry: c.GetAnonymousEntry()}
+	return Owner{Class: class, AnonymousEntry: c.GetAnonymousEntry()}, caller
 }
 
 func (c *Connection) addToken(token security.TokenID, class Class) {

@@ -30,6 +30,7 @@ type Budget struct {
 
 	authenticator *security.Authenticator
 	anonymous     *connlimit.Pool // Nil without tokens.
+	callers       callerTable
 }
 
 // New returns the budget of a gateway that stays within memoryBudget.
@@ -43,7 +44,7 @@ func New(memoryBudget process.ByteSize, authenticator *security.Authenticator) *
 
 func (b *Budget) newConnectionLimiter(idleCost int64) *ConnectionLimiter {
 	return &ConnectionLimiter{
-		memory: b.Memory, limit: b.Limits.ConnectionCount, idleCost: idleCost, anonymous: b.anonymous,
+		memory: b.Memory, limit: b.Limits.ConnectionCount, idleCost: idleCost, anonymous: b.anonymous, callers: &b.callers,
 		healthOnly: connlimit.Pool{GetCapacity: func() int64 { return HealthOnlyCount }},
 	}
 }

@@ -24,6 +24,8 @@ type Call struct {
 	FixedCost, requestCost int64
 	// RetainedCost is what a watch keeps of one read until the next.
 	RetainedCost int64
+	// Caller is nil without a valid token.
+	Caller *Caller
 	// Refusals is nil unless the call places an order.
 	Refusals interface{ CountRefusal() }
 }

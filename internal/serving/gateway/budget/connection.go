@@ -28,6 +28,7 @@ type ConnectionLimiter struct {
 	idleCost int64
 	// anonymous is nil without tokens.
 	anonymous *connlimit.Pool
+	callers   *callerTable
 	// OpenCount excludes the connections of healthOnly and of anonymous.
 	OpenCount  atomic.Int64
 	healthOnly connlimit.Pool // Each connection costs 1.
@@ -68,6 +69,8 @@ type Connection struct {
 	Budget     *ConnectionBudget
 	AcceptedAt time.Time
 	buffers    Reservation
+	// caller is that of every call, on a gateway without tokens.
+	caller Caller
 	// Input is for bytes that no call accounts for, such as an incomplete HTTP header.
 	Input Reservation
 

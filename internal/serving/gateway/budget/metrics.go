@@ -30,3 +30,8 @@ var reservedBytes = metrics.Gateway.NewGauge(prometheus.GaugeOpts{
 	Name: "jorvik_gateway_reserved_bytes",
 	Help: "Memory reserved for connections, requests and replies. The limit is half of the memory budget.",
 })
+
+var calls = metrics.Gateway.NewCounterVec(prometheus.CounterOpts{
+	Name: "jorvik_gateway_calls_total",
+	Help: "Ended calls and gRPC streams, by the name of their valid token, which is empty without tokens, and by gRPC code.",
+}, []string{"token", "method", "code"})

@@ -31,12 +31,14 @@ func (s *Server) RegisterService(service *grpc.ServiceDesc, implementation any) 
 	addMethod := func(method grpc.StreamDesc) {
 		handler, isHealthCheck := method.Handler, service.ServiceName == healthpb.Health_ServiceDesc.ServiceName
 		isPlacement := "/"+service.ServiceName+"/"+method.StreamName == jorvikv1.OrderService_PlaceOrder_FullMethodName
-		method.Handler = func(server any, stream grpc.ServerStream) error {
+		method.Handler = func(server any, stream grpc.ServerStream) (err error) {
 			call := &call{
 				ServerStream: stream, server: s, windowSize: s.policy.Budget.Limits.WindowSize,
 				isClientStream: method.ClientStreams, isWatch: method.ServerStreams && !method.ClientStreams,
 			}
-			call.memory.IsHealthCheck = isHealthCheck
+			if call.memory.IsHealthCheck = isHealthCheck; !isHealthCheck {
+				defer func() { call.memory.CountCall(method.StreamName, status.Code(err)) }()
+			}
 			if err := call.open(isPlacement); err != nil {
 				return err
 			}
@@ -92,9 +94,11 @@ func (c *call) open(isPlacement bool) error {
 	client, _ := peer.FromContext(ctx)
 	c.transport = grpc.ServerTransportStreamFromContext(ctx).(transportStream)
 	c.connection = client.AuthInfo.(connectionInfo).connection
+	var authorization []string
 	if c.server.policy.Authenticator.IsEnabled() {
-		c.memory.Owner = c.connection.AdmitCaller(c.server.policy.Authenticator, metadata.ValueFromIncomingContext(ctx, admission.AuthorizationKey))
+		authorization = metadata.ValueFromIncomingContext(ctx, admission.AuthorizationKey)
 	}
+	c.memory.Owner, c.memory.Caller = c.connection.AdmitCaller(c.server.policy.Authenticator, authorization)
 	if isPlacement && c.memory.Class == budget.ClassWriter {
 		c.memory.Refusals = c.server.traffic
 	}
@@ -214,16 +218,24 @@ func (c *call) RecvMsg(request any) error {
 	}
 	if c.memory.IsHealthCheck {
 		c.memory.EndClientWait() // A watch may be idle.
-	} else if err := c.memory.AcceptRequest(size, countProtobufFields(message.ReadOnlyData())); err != nil {
+	} else if err := c.memory.AcceptRequest(size, countProtobufFields(message.ReadOnlyData(), request)); err != nil {
 		return err
 	}
 	return convertDecodingError(jorvikv1.Codec{}.Unmarshal(mem.BufferSlice{message}, request))
 }
 
-// countProtobufFields counts the top-level fields, where every repeated field of a unary
-// request is. It stops above budget.MaxFieldCount, and leaves malformed data to the decoder.
-func countProtobufFields(data []byte) int {
-	fieldCount, _ := apicodec.CountFields(data, 0, budget.MaxFieldCount)
+// countProtobufFields counts the top-level fields, and in a batch of orders the lines after each order's first. No other unary
+// request has a repeated field below those. It stops above budget.MaxFieldCount, and leaves malformed data to the decoder.
+func countProtobufFields(data []byte, request any) (fieldCount int) {
+	_, hasOrders := request.(*jorvikv1.BatchPlaceOrdersRequest)
+	var fields apicodec.FieldReader
+	for fields.Open(data, 0, len(data)); fieldCount <= budget.MaxFieldCount && fields.Next(); {
+		lineCount := 0
+		if hasOrders && fields.Tag == apicodec.TagElement {
+			lineCount, _ = apicodec.CountFields(data[fields.ValueStart:fields.Offset], apicodec.TagLine, budget.MaxFieldCount)
+		}
+		fieldCount += max(lineCount, 1)
+	}
 	return fieldCount
 }
 

@@ -64,6 +64,7 @@ type orderStream struct {
 	*OrderStreams
 	stream messageStream
 	budget *budget.ConnectionBudget
+	caller *budget.Caller
 	// isReading is set while the receiver waits for the client, and isLate after a drain's grace period.
 	isReading, isLate atomic.Bool
 	lateInputSize     atomic.Int64
@@ -109,6 +110,7 @@ func (s *OrderStreams) ServeStream(stream jorvikv1.OrderService_PlaceOrdersServe
 	call := stream.(*grpc.GenericServerStream[jorvikv1.PlaceOrdersRequest, jorvikv1.PlaceOrdersResponse]).ServerStream.(*call)
 	call.memory.EndClientWait() // A stream may be idle.
 	orders := newOrderStream(s, call, call.memory.Budget)
+	orders.caller = call.memory.Caller
 	defer context.AfterFunc(s.policy.Draining, orders.startDrain)()
 	if age := s.policy.MaxConnectionAge; age > 0 {
 		defer time.AfterFunc(getStreamLifetime(call.connection, age), orders.startDrain).Stop()
@@ -235,7 +237,7 @@ func (s *orderStream) placeBatch(batch *orderBatch) {
 		order.FailPlacements(batch, err)
 		return
 	}
-	s.orders.PlaceOrders(batch)
+	s.orders.PlaceOrders(batch, s.caller.TakeQuota(len(batch.spans)))
 }
 
 // reserveBatch waits while the client is behind in reading, or while memory is short and

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/mem"
 
+	"github.com/jorvik-market/jorvik/internal/base/flow"
 	"github.com/jorvik-market/jorvik/internal/kv/txn"
 	"github.com/jorvik-market/jorvik/internal/orders/order"
 	"github.com/jorvik-market/jorvik/internal/serving/gateway/budget"
@@ -37,7 +38,7 @@ func (s *blockedStream) SendMsg(any) error { return <-s.unblocked }
 
 type idleCoordinator struct{ order.Coordinator }
 
-func (idleCoordinator) IsOverloaded() bool { return false }
+func (idleCoordinator) IsOverloaded(*flow.Caller) bool { return false }
 
 func (idleCoordinator) SubmitSequence(_ int, transactions iter.Seq[*txn.Transaction]) {
 	for range transactions {

@@ -16,6 +16,16 @@ import (
 // unsigned integers. Every decoded string is a substring of text.
 func decodePlainOrder(text string, request *jorvikv1.PlaceOrderRequest) bool {
 	s := plainScanner{rest: text}
+	s.scanOrder(request)
+	return s.hasEnded()
+}
+
+func (s *plainScanner) hasEnded() bool {
+	s.skipWhitespace()
+	return !s.hasFailed && s.rest == ""
+}
+
+func (s *plainScanner) scanOrder(request *jorvikv1.PlaceOrderRequest) {
 	s.scanObject(func(name string) (fieldNumber int) {
 		switch name {
 		case "order_id":
@@ -44,21 +54,32 @@ func decodePlainOrder(text string, request *jorvikv1.PlaceOrderRequest) bool {
 		}
 		return 0
 	})
-	s.skipWhitespace()
-	// An amount of 0 is left to decodeRequestJSON, which sets is_free.
-	return request.Amount > 0 && !s.hasFailed && s.rest == ""
+	s.requireCondition(request.Amount > 0) // An amount of 0 is left to decodeRequestJSON, which sets is_free.
 }
 
 // plainScanner consumes no more input once it has failed.
 type plainScanner struct {
 	rest      string
 	hasFailed bool
+	// Lines are allocated slabSize at a time.
+	slabSize    int
+	unusedLines []plainLine
+}
+
+// plainLine also has the memory of a list of one line.
+type plainLine struct {
+	line jorvikv1.OrderLine
+	list [1]*jorvikv1.OrderLine
 }
 
 func (s *plainScanner) scanLines() (lines []*jorvikv1.OrderLine) {
 	s.requireByte('[')
 	for hasLine := true; hasLine; hasLine = s.consumeByte(',') {
-		line := new(jorvikv1.OrderLine)
+		taken := takeElement(&s.unusedLines, s.slabSize)
+		if lines == nil {
+			lines = taken.list[:0]
+		}
+		line := &taken.line
 		lines = append(lines, line)
 		s.scanObject(func(name string) (fieldNumber int) {
 			switch name {
@@ -152,17 +173,21 @@ func isPlainString(text string) bool {
 
 // encodePlainResponse encodes a response whose item_id needs no escape.
 func encodePlainResponse(response *jorvikv1.PlaceOrderResponse) ([]byte, bool) {
-	outcome, state := response.Outcome, jorvikv1.OrderState_name[int32(response.State)]
-	status, reason := jorvikv1.OutcomeStatus_name[int32(outcome.Status)], jorvikv1.RejectReason_name[int32(outcome.RejectReason)]
-	if status == "" || reason == "" || state == "" || !isPlainString(outcome.ItemId) {
-		return nil, false
-	}
 	const fixedSize = 192
-	data := make([]byte, 0, fixedSize+len(outcome.ItemId))
-	data = append(append(data, `{"outcome":{"status":"`...), status...)
+	data := append(make([]byte, 0, fixedSize+len(response.Outcome.ItemId)), `{"outcome":`...)
+	data, isPlain := appendPlainOutcome(data, response.Outcome)
+	state := jorvikv1.OrderState_name[int32(response.State)]
+	return append(append(append(data, `,"state":"`...), state...), `"}`...), isPlain && state != ""
+}
+
+func appendPlainOutcome(data []byte, outcome *jorvikv1.Outcome) (extended []byte, isPlain bool) {
+	if outcome == nil {
+		return append(data, "null"...), true
+	}
+	status, reason := jorvikv1.OutcomeStatus_name[int32(outcome.Status)], jorvikv1.RejectReason_name[int32(outcome.RejectReason)]
+	data = append(append(data, `{"status":"`...), status...)
 	data = strconv.AppendUint(append(data, `","commit_ts":"`...), outcome.CommitTs, 10)
 	data = append(append(data, `","reject_reason":"`...), reason...)
 	data = append(append(data, `","item_id":"`...), outcome.ItemId...)
-	data = append(append(data, `"},"state":"`...), state...)
-	return append(data, `"}`...), true
+	return append(data, `"}`...), status != "" && reason != "" && isPlainString(outcome.ItemId)
 }

@@ -77,6 +77,6 @@ func BenchmarkOrderJSON(b *testing.B) {
 
 func TestJSONFieldsIncludeTheElementsOfArrays(t *testing.T) {
 	for text, expected := range map[string]int{``: 0, `{"a": 1}`: 1, `{"a": "[,\",{", "b": [{"c": 1, "d": 2}, {}, "\\", 4]}`: 5} {
-		require.Equal(t, expected, countJSONFields([]byte(text)), text)
+		require.Equal(t, expected, countJSONFields([]byte(text), false), text)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/network/security"
+	"github.com/jorvik-market/jorvik/internal/serving/gateway/budget"
 )
 
 // MaxSmallBodySize exceeds the body of a usual order.
@@ -26,7 +27,7 @@ func isSmallPlacement(r *http.Request) bool {
 // servePlacement answers as the transcoder's PlaceOrder route does.
 func (s *Server) servePlacement(w http.ResponseWriter, r *http.Request, requestBody []byte) {
 	body, err := s.runPlacement(r, requestBody)
-	if err != nil {
+	if budget.GetCall(r.Context()).CountCall("PlaceOrder", status.Code(err)); err != nil {
 		writeCallError(w, err)
 		return
 	}

@@ -67,7 +67,7 @@ func (h *requestMemory) releaseAll() {
 func (h *requestMemory) serveWith(next http.Handler, w http.ResponseWriter, r *http.Request) {
 	connection, fixedCost := h.connection, estimateHTTPCallCost(r)
 	isOnlyRequest := connection.beginRequest() == 1
-	h.Owner = connection.AdmitCaller(h.server.Policy.Authenticator, r.Header["Authorization"])
+	h.Owner, h.Caller = connection.AdmitCaller(h.server.Policy.Authenticator, r.Header["Authorization"])
 	if connection.IsHealthOnly.Load() || h.AnonymousEntry != nil && h.AnonymousEntry.InputSize.Load() > maxAnonymousHTTPInput {
 		w.Header().Set("Connection", "close")
 	}
@@ -179,7 +179,7 @@ func readBody(w http.ResponseWriter, r *http.Request) (body []byte, err error) {
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
-	return body, call.AcceptRequest(len(body), countJSONFields(body)+strings.Count(r.URL.RawQuery, "&"))
+	return body, call.AcceptRequest(len(body), countJSONFields(body, r.URL.Path == batchPlacementPath)+strings.Count(r.URL.RawQuery, "&"))
 }
 
 // bufferedBody hands strictJSON the result of readBody without a copy.

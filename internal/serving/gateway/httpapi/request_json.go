@@ -21,6 +21,7 @@ type requiredNumbers struct {
 	Delta    *json.RawMessage  `json:"delta"`
 	Stock    *json.RawMessage  `json:"stock"`
 	Balance  *json.RawMessage  `json:"balance"`
+	Orders   []requiredNumbers `json:"orders"`
 	Items    []requiredNumbers `json:"items"`
 	Accounts []requiredNumbers `json:"accounts"`
 }
@@ -53,6 +54,11 @@ func decodeRequestJSON(data []byte, request proto.Message) error {
 	if placement, isPlacement := request.(*jorvikv1.PlaceOrderRequest); isPlacement {
 		placement.IsFree = true // Its amount is an explicit 0.
 	}
+	if batch, isBatch := request.(*jorvikv1.BatchPlaceOrdersRequest); isBatch {
+		for _, placement := range batch.Orders {
+			placement.IsFree = placement.IsFree || placement.Amount == 0
+		}
+	}
 	return nil
 }
 
@@ -73,6 +79,8 @@ func hasZeroInRequiredNumber(request proto.Message) bool {
 	switch request := request.(type) {
 	case *jorvikv1.PlaceOrderRequest:
 		return request.Amount == 0
+	case *jorvikv1.BatchPlaceOrdersRequest:
+		return slices.ContainsFunc(request.Orders, func(order *jorvikv1.PlaceOrderRequest) bool { return order.Amount == 0 })
 	case *jorvikv1.RefundOrderRequest:
 		return request.Amount == 0
 	case adjustmentRequest:
@@ -93,6 +101,9 @@ func (n requiredNumbers) findMissingField(request proto.Message) string {
 	if _, isAdjustment := request.(adjustmentRequest); isAdjustment && n.Delta == nil {
 		return "delta"
 	}
+	if index := slices.IndexFunc(n.Orders, func(order requiredNumbers) bool { return order.Amount == nil }); index >= 0 {
+		return fmt.Sprintf("orders[%d].amount", index)
+	}
 	if index := slices.IndexFunc(n.Items, func(item requiredNumbers) bool { return item.Stock == nil }); index >= 0 {
 		return fmt.Sprintf("items[%d].stock", index)
 	}
@@ -102,8 +113,10 @@ func (n requiredNumbers) findMissingField(request proto.Message) string {
 	return ""
 }
 
-// countJSONFields counts the top-level fields, and each element of a top-level array. It stops above budget.MaxFieldCount.
-func countJSONFields(data []byte) (fieldCount int) {
+// countJSONFields counts the top-level fields, and each element of a top-level array. With hasOrders it also counts
+// the lines after each element's first. It stops above budget.MaxFieldCount.
+func countJSONFields(data []byte, hasOrders bool) (fieldCount int) {
+	const lineListDepth = 4
 	depth, isInString := 0, false
 	for index := 0; index < len(data) && fieldCount <= budget.MaxFieldCount; index++ {
 		switch character := data[index]; {
@@ -118,7 +131,7 @@ func countJSONFields(data []byte) (fieldCount int) {
 			}
 		case character == '}' || character == ']':
 			depth--
-		case character == ',' && depth <= 2:
+		case character == ',' && (depth <= 2 || hasOrders && depth == lineListDepth):
 			fieldCount++
 		}
 	}

@@ -10,17 +10,20 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"path"
 	"strings"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"github.com/grpc-ecosystem/grpc-gateway/v2/utilities"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/serving/clusterpin"
+	"github.com/jorvik-market/jorvik/internal/serving/gateway/budget"
 )
 
 // The library keeps the query parser in a global, which each mux with this
@@ -48,6 +51,8 @@ func (s *Server) newTranscoder() http.Handler {
 		runtime.WithDisablePathLengthFallback(),
 		runtime.WithIncomingHeaderMatcher(func(key string) (string, bool) { return key, strings.EqualFold(key, clusterpin.Header) }),
 		runtime.WithOutgoingHeaderMatcher(func(key string) (string, bool) { return key, key == CacheControlKey }),
+		runtime.WithWriteContentLength(),
+		runtime.WithMetadata(recordMethod),
 		runtime.WithErrorHandler(handleCallError),
 		runtime.WithRoutingErrorHandler(handleRoutingError),
 	)
@@ -82,8 +87,29 @@ func (s *Server) serveCall(w http.ResponseWriter, r *http.Request, transcoder ht
 		s.servePlacement(w, r, body)
 	default:
 		r.Body = bufferedBody{http.NoBody, body}
-		transcoder.ServeHTTP(w, r)
+		var result callResult
+		transcoder.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callResultKey{}, &result)))
+		if result.method != "" {
+			budget.GetCall(r.Context()).CountCall(result.method, result.code)
+		}
 	}
+}
+
+// callResult is what the transcoder has made of a request. method stays empty if no route matches.
+type callResult struct {
+	method string
+	code   codes.Code
+}
+
+type callResultKey struct{}
+
+func getCallResult(ctx context.Context) *callResult { return ctx.Value(callResultKey{}).(*callResult) }
+
+// recordMethod is called by each generated route, and adds no metadata.
+func recordMethod(ctx context.Context, _ *http.Request) metadata.MD {
+	method, _ := runtime.RPCMethod(ctx)
+	getCallResult(ctx).method = path.Base(method)
+	return nil
 }
 
 // strictJSON parses a body once, where JSONPb parses it twice. Unknown fields
@@ -98,8 +124,18 @@ func (m *strictJSON) NewDecoder(body io.Reader) runtime.Decoder {
 		if len(data) == 0 {
 			return nil
 		}
+		if batch, isBatch := message.(*jorvikv1.BatchPlaceOrdersRequest); isBatch && decodePlainBatch(string(data), batch) {
+			return nil
+		}
 		return decodeRequestJSON(data, message.(proto.Message))
 	})
+}
+
+func (m *strictJSON) Marshal(message any) ([]byte, error) {
+	if batch, isBatch := message.(*jorvikv1.BatchPlaceOrdersResponse); isBatch {
+		return encodeBatchResponse(batch)
+	}
+	return m.JSONPb.Marshal(message)
 }
 
 // strictQueryParser refuses unknown and empty parameters, so that a misspelt filter
@@ -124,7 +160,8 @@ func (strictQueryParser) Parse(message proto.Message, values url.Values, pathFie
 	return new(runtime.DefaultQueryParser).Parse(message, values, pathFields)
 }
 
-func handleCallError(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, w http.ResponseWriter, _ *http.Request, err error) {
+func handleCallError(ctx context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, w http.ResponseWriter, _ *http.Request, err error) {
+	getCallResult(ctx).code = status.Code(err)
 	if pathError, ok := errors.AsType[*runtime.HTTPStatusError](err); ok {
 		writeError(w, pathError.HTTPStatus, status.New(codes.InvalidArgument, err.Error()))
 		return

@@ -1,0 +1,72 @@
+package budget
+
+import (
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/jorvik-market/jorvik/internal/base/flow"
+	"github.com/jorvik-market/jorvik/internal/network/security"
+	"github.com/jorvik-market/jorvik/internal/orders/order"
+)
+
+// Caller is a token, or a connection of a gateway without tokens.
+type Caller struct {
+	share flow.Caller
+	// authenticator is nil for a connection.
+	authenticator *security.Authenticator
+	token         security.TokenID
+
+	mutex sync.Mutex
+	// attempts is nil until the token has had a maximum rate. It holds one second of that rate.
+	attempts *rate.Limiter
+}
+
+// callerTable has a *Caller for each security.TokenID that has been valid.
+type callerTable struct{ callers sync.Map }
+
+func (t *callerTable) getCaller(authenticator *security.Authenticator, token security.TokenID) *Caller {
+	caller, exists := t.callers.Load(token)
+	if !exists {
+		caller, _ = t.callers.LoadOrStore(token, &Caller{authenticator: authenticator, token: token})
+	}
+	return caller.(*Caller)
+}
+
+// TakeQuota charges orderCount attempts to the caller, as far as its maximum rate allows. c may be nil.
+func (c *Caller) TakeQuota(orderCount int) order.Quota {
+	if c == nil {
+		return order.Quota{}
+	}
+	quota, token := order.Quota{Caller: &c.share}, c.authenticator.GetToken(c.token)
+	if token.MaxRate == 0 {
+		return quota
+	}
+	if quota.ExcessCount = orderCount - c.takeAttempts(orderCount, token.MaxRate); quota.ExcessCount > 0 {
+		quota.ExcessError = status.Errorf(codes.ResourceExhausted,
+			"token %q is above its maximum of %d order attempts a second; this send changed nothing", token.Name, token.MaxRate)
+	}
+	return quota
+}
+
+func (c *Caller) takeAttempts(count, maxRate int) (takenCount int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Now()
+	if c.attempts == nil || c.attempts.Burst() != maxRate {
+		c.attempts = rate.NewLimiter(rate.Limit(maxRate), maxRate)
+	}
+	takenCount = max(min(count, int(c.attempts.TokensAt(now))), 0)
+	c.attempts.ReserveN(now, takenCount)
+	return takenCount
+}
+
+// CountCall adds an ended call of the API to jorvik_gateway_calls_total, unless it had no valid token.
+func (c *Call) CountCall(method string, code codes.Code) {
+	if c.Caller != nil {
+		calls.WithLabelValues(c.Caller.authenticator.GetToken(c.Caller.token).Name, method, code.String()).Inc()
+	}
+}
