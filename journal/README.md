@@ -43,6 +43,7 @@ of its day; [docs/](../docs/) describes today's. [bugs/](bugs/) has one report f
 
 ## Overload
 
+- [Equal shares for callers](fairness.md)
 - [One design for flow control](flow-control.md)
 - [Admission under overload](admission.md)
 - [Degraded servers and links](degraded-servers.md)
@@ -100,6 +101,7 @@ of its day; [docs/](../docs/) describes today's. [bugs/](bugs/) has one report f
 - [Measuring a whole sale](sale-workloads.md)
 - [Where the time goes in a whole sale](where-the-time-goes.md)
 - [The batch path](batch-path.md)
+- [The gateway's write path on batches](gateway-batches.md)
 - [The CPU cost of an order](cache-misses.md)
 - [The waits that are not the protocol's](round-trips.md)
 - [What a round costs, and the oracle's load](cost-of-a-round.md)

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -117,14 +118,11 @@ func (n requiredNumbers) findMissingField(request proto.Message) string {
 // the lines after each element's first. It stops above budget.MaxFieldCount.
 func countJSONFields(data []byte, hasOrders bool) (fieldCount int) {
 	const lineListDepth = 4
-	depth, isInString := 0, false
+	depth := 0
 	for index := 0; index < len(data) && fieldCount <= budget.MaxFieldCount; index++ {
 		switch character := data[index]; {
 		case character == '"':
-			isInString = !isInString
-		case isInString && character == '\\':
-			index++
-		case isInString:
+			index = findStringEnd(data, index)
 		case character == '{' || character == '[':
 			if depth++; depth == 1 {
 				fieldCount++
@@ -136,4 +134,22 @@ func countJSONFields(data []byte, hasOrders bool) (fieldCount int) {
 		}
 	}
 	return fieldCount
+}
+
+// findStringEnd returns the index of the quotation mark that closes the one at start, or len(data).
+func findStringEnd(data []byte, start int) int {
+	for end := start; ; {
+		offset := bytes.IndexByte(data[end+1:], '"')
+		if offset < 0 {
+			return len(data)
+		}
+		end += 1 + offset
+		backslashCount := 0
+		for data[end-1-backslashCount] == '\\' {
+			backslashCount++
+		}
+		if backslashCount%2 == 0 {
+			return end
+		}
+	}
 }
