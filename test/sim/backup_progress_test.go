@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"bytes"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -14,6 +16,8 @@ import (
 	"github.com/jorvik-market/jorvik/internal/backup/continuous"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/orders/schema"
+	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
 // maxBackupLag is the documented bound, also through a failover, a split and a move.
@@ -155,4 +159,50 @@ func TestRestoreNamesADamagedObjectAndResumesAfterItsRepair(t *testing.T) {
 	sale.checkRows(t, w, result.SnapshotTs)
 	_, err = w.cluster.restoreBackup(time.Time{}, nil)
 	require.ErrorContains(t, err, "an earlier restore of this backup has finished")
+}
+
+// The sweep settles such locks after 3 s, which is later than the seal of their commit_ts.
+func TestBackupWaitsForTheLocksOfAStoppedGateway(t *testing.T) {
+	t.Parallel()
+	sale := runWithBackup(t, time.Second, func(*scenario) {}, func(f *injector, _ *backedUpSale) {
+		f.workload.stopTraffic()
+		f.workload.waitForCalls()
+		for range 6 {
+			f.commitOnlyPrimary()
+			f.RunFor(700 * time.Millisecond)
+		}
+	})
+	require.NoError(t, sale.restoreAndCheck(t, 1, time.Time{}))
+}
+
+// A window starts while the directory still gives the child's range to the parent.
+func TestBackupHasTheChildOfAnUnlistedSplit(t *testing.T) {
+	t.Parallel()
+	sale := runWithBackup(t, 5*time.Second, func(*scenario) {}, func(f *injector, _ *backedUpSale) {
+		f.RunFor(4 * time.Second)
+		f.Intercept(f.filterMessage)
+		f.addMessageFilter(3*time.Second, func(message simenv.Message) bool { return !bytes.Contains(message.Data, []byte(`"Leadership"`)) })
+		keys := schema.TableOrder.Range()
+		f.splitAt(keys.Start + (keys.End-keys.Start)/2)
+		f.RunFor(4 * time.Second)
+	})
+	require.NoError(t, sale.restoreAndCheck(t, 1, time.Time{}))
+}
+
+// Each seal is a log entry, and they come more often than the idle delay.
+func TestIdleShardsCheckpointDuringABackup(t *testing.T) {
+	t.Parallel()
+	runWithBackup(t, time.Second, func(settings *scenario) { settings.idleCheckpointDelay = 0 }, func(f *injector, _ *backedUpSale) {
+		f.RunFor(time.Second)
+		f.workload.stopTraffic()
+		f.RunFor(20 * time.Second)
+		for _, each := range f.servers {
+			for _, replica := range each.getReplicas() {
+				if table := replica.Descriptor.Range.Start.Table(); table == schema.TableOrder || table == schema.TableShopper {
+					files := each.Disk().ListFiles(fmt.Sprintf("%s/store/stores/%d-%d", dataDirectory, replica.Descriptor.ID, replica.ReplicaID))
+					require.True(t, slices.ContainsFunc(files, func(name string) bool { return strings.HasSuffix(name, ".segment") }), files)
+				}
+			}
+		}
+	})
 }

@@ -52,7 +52,8 @@ func (a *testArchive) writeWindows(seconds ...int) *testArchive {
 	for ; len(seconds) > 0; seconds = seconds[2:] {
 		window := getWindow(seconds[0], seconds[1])
 		object := Object{Name: GetObjectName(window, 1), End: 1}
-		require.NoError(a.t, WriteObject(a.t.Context(), a, &object, []byte("records of "+a.id), recipient))
+		buffer := Buffer{Records: []byte("records of " + a.id)}
+		require.NoError(a.t, buffer.WriteObject(a.t.Context(), a, &object, recipient))
 		manifest := Manifest{ID: a.id, Window: window, Recipient: a.recipient, Objects: []Object{object}}
 		require.NoError(a.t, WriteManifest(a.t.Context(), a, &manifest))
 	}

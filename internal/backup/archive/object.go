@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"sync"
 
 	"filippo.io/age"
 	"github.com/klauspost/compress/s2"
@@ -61,33 +62,54 @@ func ParseIdentities(text string) ([]age.Identity, error) {
 	return identities, nil
 }
 
-// WriteObject stores records under the Name of object, and sets its sizes and its digest. recipient may be nil.
-func WriteObject(ctx context.Context, store objectstore.Store, object *Object, records []byte, recipient age.Recipient) (err error) {
-	stored := s2.Encode(nil, records)
+// Buffer is the memory of one object on its way to a store. A fresh one would cost more in page faults than the encryption.
+type Buffer struct {
+	// Records is empty in a Buffer from GetBuffer.
+	Records    []byte
+	compressed []byte
+	encrypted  bytes.Buffer
+}
+
+var bufferPool = sync.Pool{New: func() any { return new(Buffer) }}
+
+// GetBuffer returns a Buffer that the caller releases.
+func GetBuffer() *Buffer { return bufferPool.Get().(*Buffer) }
+
+// Release ends the use of the Buffer.
+func (b *Buffer) Release() {
+	b.Records = b.Records[:0]
+	bufferPool.Put(b)
+}
+
+// WriteObject stores the records under the Name of object, and sets its sizes and its digest. recipient may be nil.
+// After an error the store may still read the Buffer, which must then not be released.
+func (b *Buffer) WriteObject(ctx context.Context, store objectstore.Store, object *Object, recipient age.Recipient) error {
+	b.compressed = s2.Encode(b.compressed[:cap(b.compressed)], b.Records)
+	stored := b.compressed
 	if recipient != nil {
-		if stored, err = encrypt(stored, recipient); err != nil {
+		if err := b.encrypt(recipient); err != nil {
 			return err
 		}
+		stored = b.encrypted.Bytes()
 	}
-	object.Size, object.Digest, object.RecordBytes = int64(len(stored)), computeDigest(stored), int64(len(records))
+	object.Size, object.Digest, object.RecordBytes = int64(len(stored)), computeDigest(stored), int64(len(b.Records))
 	return store.Put(ctx, object.Name, stored)
+}
+
+func (b *Buffer) encrypt(recipient age.Recipient) error {
+	b.encrypted.Reset()
+	b.encrypted.Grow(len(b.compressed) + len(b.compressed)/16)
+	writer, err := age.Encrypt(&b.encrypted, recipient)
+	if err != nil {
+		return err
+	}
+	_, err = writer.Write(b.compressed)
+	return errors.Join(err, writer.Close())
 }
 
 func computeDigest(stored []byte) string {
 	digest := sha256.Sum256(stored)
 	return hex.EncodeToString(digest[:])
-}
-
-func encrypt(plaintext []byte, recipient age.Recipient) ([]byte, error) {
-	const maxHeaderSize, bytesPerOverheadByte = 4 << 10, 4 << 10
-	buffer := bytes.NewBuffer(make([]byte, 0, maxHeaderSize+len(plaintext)+len(plaintext)/bytesPerOverheadByte))
-	writer, err := age.Encrypt(buffer, recipient)
-	if err != nil {
-		return nil, err
-	}
-	_, err = writer.Write(plaintext)
-	err = errors.Join(err, writer.Close())
-	return buffer.Bytes(), err
 }
 
 // ReadObjects verifies each object, and returns its records.

@@ -2,6 +2,7 @@ package continuous
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	// From busyCommandRate on, a task pauses after each full object, and writes one at a time.
 	busyCommandRate = 2000
 	maxUploadCount  = 3
+	// recordMargin exceeds the size of most records.
+	recordMargin = 4 << 10
 )
 
 // pauseFactors relate the pause to the time that the object took to read. Writing it takes about as much CPU
@@ -40,9 +43,7 @@ type captureTask struct {
 
 	reader                            *mvcc.ChangeReader
 	isStoreFinished, isBufferFinished bool
-	// sizeHint is the capacity of the next object's records.
-	sizeHint int
-	objects  []*archive.Object
+	objects                           []*archive.Object
 }
 
 func startCaptureTask(s *Service, t *hostedTask, store objectstore.Store, done func(*taskResult, error)) {
@@ -105,14 +106,16 @@ func (c *captureTask) readObject() (isStarted bool) {
 	}
 	s, startedAt := c.service, c.service.Runtime.Now()
 	object := &archive.Object{Name: archive.GetObjectName(c.task.Window, s.Runtime.Uint64())}
-	var records []byte
+	buffer := archive.GetBuffer()
 	s.runInBackground(func() (err error) {
-		records, err = c.readRecords(object)
+		buffer.Records, err = c.readRecords(buffer.Records, object)
 		return err
 	}, func(err error) {
-		if err == nil && len(records) > 0 {
+		if err == nil && len(buffer.Records) > 0 {
 			c.objects = append(c.objects, object)
-			s.runInBackground(func() error { return c.writeObject(object, records) }, c.addConsumer())
+			s.runInBackground(func() error { return c.writeObject(object, buffer) }, c.addConsumer())
+		} else {
+			buffer.Release()
 		}
 		if err == nil && !c.isBufferFinished && c.isServerBusy() {
 			s.after((s.Runtime.Now()-startedAt)*time.Duration(pauseFactors[c.task.getKind()]), func() { c.finishStep(nil) })
@@ -123,19 +126,20 @@ func (c *captureTask) readObject() (isStarted bool) {
 	return true
 }
 
-// readRecords sets the range of object. The stored changes of a base are sorted, and have their own objects.
-func (c *captureTask) readRecords(object *archive.Object) (records []byte, err error) {
+// readRecords fills records, which is empty, and sets the range of object. The stored changes of a base are sorted, and have their own objects.
+func (c *captureTask) readRecords(records []byte, object *archive.Object) (_ []byte, err error) {
 	maxSize := c.service.ObjectBytes
-	records = make([]byte, 0, c.sizeHint)
 	var first, last keyspace.Position
 	add := func(change *kv.Change) bool {
 		if last = keyspace.GetPosition(change.Key); len(records) == 0 {
 			first = last
 		}
+		if cap(records)-len(records) < recordMargin { // Appends alone would copy a full object five times.
+			records = slices.Grow(records, max(min(3*len(records), maxSize-len(records)), 0)+2*recordMargin)
+		}
 		records = archive.AppendRecord(records, change)
 		return len(records) < maxSize
 	}
-	c.sizeHint = maxSize + maxSize/16
 	object.Start, object.End = c.reader.Keys.Start, c.reader.Keys.End
 	if !c.isStoreFinished {
 		c.isStoreFinished, err = c.reader.ReadStored(add)
@@ -150,14 +154,15 @@ func (c *captureTask) readRecords(object *archive.Object) (records []byte, err e
 	return records, err
 }
 
-func (c *captureTask) writeObject(object *archive.Object, records []byte) error {
+func (c *captureTask) writeObject(object *archive.Object, buffer *archive.Buffer) error {
 	err := c.checkID()
 	if err == nil {
-		err = archive.WriteObject(c.ctx, c.store, object, records, c.recipient)
+		err = buffer.WriteObject(c.ctx, c.store, object, c.recipient)
 	}
 	if err != nil {
 		return prefixError(c.task.Destination.URL, err)
 	}
+	buffer.Release()
 	writtenBytes.Add(float64(object.Size))
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/jorvik-market/jorvik/internal/base/bufferpool"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
 	"github.com/jorvik-market/jorvik/internal/kv"
@@ -21,6 +22,22 @@ func (e *Evaluator) Seal(sealTS keyspace.Timestamp) {
 		e.sealTS = sealTS
 		e.effects.addTimestamp(effectSeal, sealTS)
 	}
+}
+
+// IsSealProposal reports whether a proposal holds one seal, and nothing else.
+func IsSealProposal(proposal []byte) bool {
+	const sealSize, maxProposalSize = 1 + 8, 32
+	packed, isCurrent := bytes.CutPrefix(proposal, proposalPrefix)
+	if !isCurrent || len(proposal) > maxProposalSize {
+		return false
+	}
+	entry, err := unpackEntry(packed)
+	if err != nil {
+		return false
+	}
+	defer bufferpool.Put(entry)
+	locks, others := splitEntry(entry)
+	return locks.Len() == 0 && others.Len() == sealSize && others.Byte() == effectSeal
 }
 
 // getFenceTime returns the date of a fence that is written now, or zero if there is none.

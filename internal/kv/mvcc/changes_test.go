@@ -140,3 +140,12 @@ func TestChangeReaderRefusesIncompleteWindows(t *testing.T) {
 	_, err = h.state.NewChangeReader(window)
 	require.ErrorContains(t, err, "below the safe point")
 }
+
+func TestSealProposalIsRecognized(t *testing.T) {
+	const sealTS = 1<<58 + 12345
+	h := newHarness(t)
+	h.evaluator.Seal(sealTS)
+	require.True(t, IsSealProposal(EncodeProposal(nil, h.evaluator.TakeEntry())))
+	h.evaluator.SetSafePoint(sealTS)
+	require.False(t, IsSealProposal(EncodeProposal(nil, h.evaluator.TakeEntry())))
+}

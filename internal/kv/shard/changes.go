@@ -6,6 +6,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv/mvcc"
+	"github.com/jorvik-market/jorvik/internal/replication/replica"
 )
 
 // ErrNoReplica reports that this node has no replica of a position.
@@ -43,3 +44,13 @@ func (s *Service) findMachine(position keyspace.Position) (found *machine) {
 
 // GetCommandRate returns the commands a second that callers wait for on this node.
 func (s *Service) GetCommandRate() int { return s.countCommands(s.config.Runtime.Now(), 0) }
+
+// countSeal keeps a backup from postponing an idle shard's checkpoints, on which its garbage collection depends.
+func (m *machine) countSeal(proposal []byte) {
+	if !mvcc.IsSealProposal(proposal) {
+		return
+	}
+	if counter, isCounter := m.group.(replica.PeriodicEntryCounter); isCounter {
+		counter.CountPeriodicEntry()
+	}
+}

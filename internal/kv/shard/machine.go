@@ -29,6 +29,7 @@ type machine struct {
 }
 
 func (m *machine) Apply(proposal []byte) {
+	m.countSeal(proposal)
 	if m.leader == nil {
 		m.DeferProposal(proposal)
 		return

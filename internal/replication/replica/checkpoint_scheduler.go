@@ -32,7 +32,9 @@ type checkpointSchedule struct {
 	logOffset int64
 	// appliedIndex was reached at idleTick. The metadata group keeps it until a checkpoint covers it.
 	appliedIndex uint64
-	idleTick     int64
+	// activeCount is appliedIndex without the periodic entries, which are treated as the metadata group's are.
+	activeCount uint64
+	idleTick    int64
 }
 
 type checkpointCandidate struct {
@@ -93,8 +95,10 @@ func (h *Host) computeUrgency(r *replica, state publishedState, pinnedIndex uint
 	schedule := &r.schedule
 	// The metadata group logs the oracle's bound even when idle. Without checkpoints, a bad bit
 	// anywhere in two logs could stop the cluster.
-	if schedule.appliedIndex != state.appliedIndex && (r.shard != keyspace.MetaShardID || schedule.appliedIndex <= state.checkpointIndex) {
-		schedule.appliedIndex, schedule.idleTick = state.appliedIndex, h.clock.GetTick()
+	activeCount := state.appliedIndex - state.periodicEntryCount
+	isActive := r.shard != keyspace.MetaShardID && activeCount != schedule.activeCount
+	if schedule.appliedIndex != state.appliedIndex && (isActive || schedule.appliedIndex <= state.checkpointIndex) {
+		schedule.appliedIndex, schedule.activeCount, schedule.idleTick = state.appliedIndex, activeCount, h.clock.GetTick()
 	}
 	if schedule.threshold == 0 {
 		schedule.threshold = h.config.CheckpointBytes - int(h.config.Runtime.Uint64()%uint64(h.config.CheckpointBytes/3+1))

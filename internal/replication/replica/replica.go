@@ -106,7 +106,9 @@ type replica struct {
 	// isApplyPaused reports backpressure from the write buffer budget.
 	isApplyPaused                bool
 	proposalCount, proposalBytes uint64
-	checkpoint                   checkpointState
+	// periodicEntryCount is that of PeriodicEntryCounter.
+	periodicEntryCount uint64
+	checkpoint         checkpointState
 	// bufferedBytes is this replica's part of Host.bufferedBytes.
 	bufferedBytes int
 

@@ -77,6 +77,7 @@ type publishedState struct {
 	isGivenUp bool
 	// hasMissedColdStart reports a replica outside Raft for which GetMissedColdStartTerm is not zero.
 	hasMissedColdStart bool
+	periodicEntryCount uint64
 	// awaitsCommitRecord is the result of that method.
 	awaitsCommitRecord bool
 	isWarming          bool
@@ -134,7 +135,7 @@ func (r *replica) publishState() {
 		checkpointHistory: r.checkpoint.history,
 		required:          r.rejoin.required, awaited: r.rejoin.awaited, heldRange: r.getHeldRange(), unconfirmedParent: r.unconfirmedParent,
 		term: r.term, commitIndex: r.commitIndex, appliedIndex: r.applied.Index, checkpointIndex: r.checkpoint.index,
-		proposalCount: r.proposalCount, proposalBytes: r.proposalBytes,
+		proposalCount: r.proposalCount, proposalBytes: r.proposalBytes, periodicEntryCount: r.periodicEntryCount,
 		bufferedBytes: r.bufferedBytes, storeSize: r.storeSize, damage: r.damage,
 	}
 	r.publishedFollowers = r.publishedFollowers[:0]

@@ -63,7 +63,7 @@ func Start(t *testing.T) *Server {
 	logFile, err := os.Create(logPath)
 	require.NoError(t, err)
 	defer logFile.Close()
-	command.Dir, command.Stdout, command.Stderr = directory, logFile, logFile
+	command.Dir, command.Stdout, command.Stderr, command.SysProcAttr = directory, logFile, logFile, newProcessAttributes()
 	command.Env = []string{"HOME=" + directory, "TMPDIR=" + directory, "AWS_EC2_METADATA_DISABLED=true"}
 	require.NoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() }) // The test's context has killed it.
