@@ -22,7 +22,13 @@ lock of its key, and no rule removes that wait. Only a read that may be stale ca
 | Hints of `commit_ts` from the gateway | Not built. Calculated: the median falls by 15 of 56 ms. Orphans set the p99, and send no hint. Every order would pay. |
 | A read pushes a classic attempt's `commit_ts` | Rejected without a build. A hot item's reads would push it again in every round trip, which ends in a rollback anyway. |
 
-A refresh costs about 1 µs on the servers and 1 µs on the gateway, in a profile of 10,000 orders/s and 500,000 stale reads/s on four shared cores.
+| Cost in profiles on four shared cores, one run each | Servers | Gateway |
+|---|---|---|
+| A fresh read, at 75,000/s in batches: before and after items were built from two rows and a cached number | 1.85; 1.6 µs | 2.5; 1.65 µs |
+| A cached read, at 500,000/s: before and after its cache misses overlapped | | 0.6; 0.27 µs |
+| A refresh, of which 5,000 items need 50,000 a second on each gateway | 1 µs | 1.2 µs |
+| An expiry, from the difference between two runs at 15,000/s. Most of it is the classic transaction. | about 14 µs | |
+
 With one cached item and nothing else, the snapshots that a shard can choose are 100 ms apart. The first lock that lasts 60 ms can then cause a wait, after which the refreshes stay dense.
 
 ## When a lock is settled
@@ -52,6 +58,9 @@ The final rules, with three seeds each:
 **The fresh read's p99 is therefore no better than before when hosts pause**, and is 2.5 to 5 times an order's. Its chain is the oracle (8 ms), the trip there (4), the oldest lock's
 settlement (34 for a healthy classic lock, about 55 for an orphan), one more round (6) and the trip back (4).
 A fixed distance for overtaking would recover a third of the attempts when lifetimes spread widely (calculated), so the distance is the 99th percentile of the healthy ones.
+
+What would shorten it, all calculated: answering from the leader's view once a blocker's commit has been evaluated saves the last round, but is an exception to S5 that must exclude withdrawals
+and primaries. A read also need not wait for a classic lock that had not been acknowledged when it arrived (S1). With those and hints from gateways and recoveries, an orphan's chain is about 3.3 rounds instead of 5.5.
 
 Real processes with a round trip of 5 ms, at 4,000 attempts/s on four cores of a loaded machine, one run each:
 

@@ -12,8 +12,9 @@
 //	barrier.go     hold the reply until a quorum confirms it (S5)
 //
 // Reads (read.go) wait for the locks that they meet, pass the same barrier, and
-// then run in the background. settlement.go asks the primary about locks that
-// block for too long.
+// then run in memory or in the background. settled_read.go reads below the locks
+// instead. settlement.go asks the primary about locks that block for too long, or
+// that their coordinator has overtaken (overtaken_locks.go).
 //
 // A leader value lives for one leadership. When that ends it is discarded with
 // its view and every unreleased reply.

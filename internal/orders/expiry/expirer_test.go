@@ -227,3 +227,30 @@ func TestSaleReadsNeitherPendingHoldsAgainNorPaidOnes(t *testing.T) {
 	require.Empty(t, queue.slots)
 	require.Zero(t, queue.firstTries.queuedBytes)
 }
+
+func TestShardsShareTheMemoryOfDistantDeadlines(t *testing.T) {
+	const keySize, shardCount, ordersPerShard = 4 << 10, 8, 6000
+	store := heldOrderStore{Simulator: simenv.New(1, simenv.Config{}), delays: map[string]time.Duration{}}
+	expirer, table := newOpenExpirer(store.Simulator, &store), schema.TableOrder.Range()
+	for shardIndex := range keyspace.Position(shardCount) {
+		keys := keyspace.Range{Start: table.Start + shardIndex, End: table.Start + shardIndex + 1}
+		for index := range ordersPerShard {
+			request := ordertest.NewRequest("", 1)
+			request.HoldTimeoutMs = uint32(40_000 + 5*index)
+			key := append(fmt.Appendf(keys.Start.Key(), "%08d", index), make([]byte, keySize)...)
+			store.rows = append(store.rows, kv.Row{Key: key, Value: schema.AppendHeldRecord(nil, request), CommitTS: keyspace.NewTimestamp(store.GetTrueTime())})
+		}
+		expirer.SetPending(keys, true)
+	}
+	store.RunFor(20 * time.Second)
+	queuedBytes := 0
+	for _, each := range expirer.shards {
+		queuedBytes += each.firstTries.queuedBytes
+	}
+	require.InDelta(t, maxLongLeadKeyBytes*3/4, queuedBytes, maxLongLeadKeyBytes/4)
+	store.RunFor(55 * time.Second)
+	require.Len(t, store.delays, len(store.rows))
+	for _, delay := range store.delays {
+		require.True(t, 0 <= delay && delay < 2*time.Second, delay)
+	}
+}

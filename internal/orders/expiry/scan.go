@@ -31,6 +31,8 @@ const (
 	maxLongLead = 150 * time.Second
 	// maxQueuedKeyBytes bounds a shard's first tries. It holds about 1.5 million UUIDs.
 	maxQueuedKeyBytes = 32 << 20
+	// maxLongLeadKeyBytes bounds the first tries of all of a server's shards, as far as they need a long lead.
+	maxLongLeadKeyBytes = 64 << 20
 	// maxRetryKeyBytes bounds its retries, which accumulate while a shard that they need is down.
 	maxRetryKeyBytes = 8 << 20
 	// Each page takes two round trips, and a load in a large sale has up to a hundred. So a pass gains
@@ -173,9 +175,17 @@ func (e *shardExpiry) estimateTimestamp(elapsed time.Duration) keyspace.Timestam
 	return e.now + keyspace.Timestamp(min(elapsed, maxEstimatedTime).Milliseconds())<<keyspace.LogicalBits
 }
 
+func (e *shardExpiry) getShortLead() time.Duration {
+	return min(max(loadLeadFactor*e.loadDuration, minLoadLead), maxLoadLead)
+}
+
+func (e *shardExpiry) getLongLeadLimit() int {
+	return min(maxLongLeadKeyBytes/len(e.shards), maxQueuedKeyBytes)
+}
+
 // moveHorizon runs between two passes of follow, each of which must use one horizon.
 func (e *shardExpiry) moveHorizon() {
-	lead := max(min(loadLeadFactor*e.loadDuration, maxLoadLead), minLoadLead, e.longLead)
+	lead := max(e.getShortLead(), e.longLead)
 	if e.load.isRunning() || e.horizon.Time().Sub(e.now.Time()) >= lead {
 		return
 	}
@@ -184,7 +194,7 @@ func (e *shardExpiry) moveHorizon() {
 	if needsLoad && !hasRoom && e.horizon > e.now {
 		return // A load would soon lower the horizon again.
 	}
-	if e.horizon = horizon; hasRoom {
+	if e.horizon = horizon; e.firstTries.queuedBytes <= e.getLongLeadLimit()/2 {
 		e.longLead = min(2*lead, maxLongLead)
 	}
 	if !needsLoad {
@@ -269,9 +279,10 @@ func (e *shardExpiry) scanPage(scan *expiryScan, part *scanPart, usage *expiryUs
 // lowerHorizon drops the latest deadlines from a full queue, so that the scans go on to find
 // earlier ones. A later load finds them again. Only orders that are due keep the queue full.
 func (e *shardExpiry) lowerHorizon() {
-	for e.firstTries.queuedBytes >= maxQueuedKeyBytes {
+	shortHorizon := keyspace.NewTimestamp(e.now.Time().Add(2 * e.getShortLead()))
+	for e.firstTries.queuedBytes >= e.getLongLeadLimit() {
 		last := e.slots[len(e.slots)-1]
-		if last.minExpiry <= e.now {
+		if last.minExpiry <= e.now || last.minExpiry <= shortHorizon && e.firstTries.queuedBytes < maxQueuedKeyBytes {
 			return
 		}
 		for keys := wire.NewReader(last.keys); keys.Len() > 0; {
