@@ -55,6 +55,8 @@ The final rules, with three seeds each:
 | A range scan waits twice as long, and a read less for a classic lock | 115; 102; 113 | 98; 85; 94 | 40 / 68 to 72 | 79 to 83 | 0.35 to 0.37 |
 | And overtaken locks are settled | 100; 107; 90 | 80; 82; 80 | 40 / 64 to 73 | 78 | 0.6 to 1.1 |
 
+Twice the timeout was too long at a round trip of 50 ms: holds of 1 s expired over 2 s late in 2 of 40 seeds. A scan now waits at most 40 ms more, and none of 60 is late.
+
 **The fresh read's p99 is therefore no better than before when hosts pause**, and is 2.5 to 5 times an order's. Its chain is the oracle (8 ms), the trip there (4), the oldest lock's
 settlement (34 for a healthy classic lock, about 55 for an orphan), one more round (6) and the trip back (4).
 A fixed distance for overtaking would recover a third of the attempts when lifetimes spread widely (calculated), so the distance is the 99th percentile of the healthy ones.
@@ -96,3 +98,4 @@ The horizon doubles and does not jump, because a load returns keys in hash order
 - `TestRecentItemIsNeverOlderThanItsLimit` has locks of random ages. It allows a shorter lifetime than the exact one, because a snapshot below a lock is dated by an earlier request, and requires the exact one for a tenth of the calls.
 - The oracle of `TestCursorHasATagAfterAFailoverOfTheOracle` refuses a snapshot in the future, as the coordinator does.
 - The tests of `mvcc` decode a scan's page, which is now returned encoded. Two mutations of S18 have new source text.
+- `TestChildWithAnUncreatedAndAnIncompleteVoterNamesItsRemedy` killed a voter 5 ms after a split, by when the child now had a leader. It waits for the state that it needs: the child's second store.

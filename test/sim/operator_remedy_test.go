@@ -60,7 +60,12 @@ func TestChildWithAnUncreatedAndAnIncompleteVoterNamesItsRemedy(t *testing.T) {
 		store := storeID{parent.newest.ID, findReplicaID(parent, uncreated)}
 		uncreated.Disk().Overwrite(store.getPath()+"/MANIFEST", make([]byte, 64), 0)
 		f.splitAt(position)
-		f.RunFor(5 * time.Millisecond) // The third voter applies the split, and the child has no leader yet.
+		// The third voter applies the split, and the child has no leader yet.
+		require.True(t, f.RunUntil(func() bool {
+			return slices.ContainsFunc(f.replicaMonitor.listShards(), func(shard *shardHistory) bool {
+				return shard.parent == parent && shard.newest.Range.Start == position && len(shard.openedReplicas) == 2
+			})
+		}, time.Second))
 		incomplete.Kill()
 		incomplete.Disk().Truncate(logDirectory+"/END", 7)
 		incomplete.markFaulty()

@@ -10,6 +10,8 @@ import (
 const (
 	minLockTimeout = 20 * time.Millisecond
 	maxLockTimeout = flow.SweepAge
+	// maxRangeAllowance keeps the scans for expiries in time on a slow network.
+	maxRangeAllowance = 40 * time.Millisecond
 
 	// The timeouts follow the healthy lock lifetimes in the last one or two windows that had any.
 	lifetimeWindow     = 500 * time.Millisecond
@@ -41,6 +43,10 @@ func (t lockTimeouts) getFor(lock *kv.Attempt) time.Duration {
 func (t lockTimeouts) getForRead(lock *kv.Attempt) time.Duration {
 	return min(t.getFor(lock), t.fast*3/2<<min(lock.RetryCount, 16))
 }
+
+// getForRange returns the least timeout of a lock that blocks the scan of a range. Such a scan meets every lock, and
+// would have each attempt recovered that a short pause has delayed.
+func (t lockTimeouts) getForRange() time.Duration { return t.fast + min(t.fast, maxRangeAllowance) }
 
 // lockTimeout adapts the age at which a blocking lock is settled.
 type lockTimeout struct {

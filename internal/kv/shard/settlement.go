@@ -12,8 +12,6 @@ import (
 const (
 	// blockerInterval is how often the locks that block a request are examined.
 	blockerInterval = 4 * time.Millisecond
-	// A scan of a range meets every lock, so it waits rangeTimeoutFactor times as long before it has a slow attempt recovered.
-	rangeTimeoutFactor = 2
 	// sweepInterval is how often all locks are compared with maxLockTimeout.
 	sweepInterval = 250 * time.Millisecond
 	// idleMemoryTimeout without a round makes a leader drop its cached rows.
@@ -92,9 +90,9 @@ func (l *leader) settleBlockers() {
 		case age < timeouts.fast:
 		case blocked.read.Op == kv.OpRead || blocked.read.isScanOfOnePosition():
 			l.visitBlockers(blocked.read, settleForRead)
-		case age >= rangeTimeoutFactor*timeouts.fast:
+		case age >= timeouts.getForRange():
 			l.visitBlockers(blocked.read, func(lock *mvcc.Lock) bool {
-				return settleIfOlder(lock, max(timeouts.getFor(&lock.Attempt), rangeTimeoutFactor*timeouts.fast))
+				return settleIfOlder(lock, max(timeouts.getFor(&lock.Attempt), timeouts.getForRange()))
 			})
 		}
 	}
