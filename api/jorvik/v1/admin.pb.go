@@ -9,13 +9,12 @@
 package jorvikv1
 
 import (
-	reflect "reflect"
-	sync "sync"
-	unsafe "unsafe"
-
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
+	reflect "reflect"
+	sync "sync"
+	unsafe "unsafe"
 )
 
 const (
@@ -27,7 +26,8 @@ const (
 
 type GetStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	ItemId        string                 `protobuf:"bytes,1,opt,name=item_id,json=itemId,proto3" json:"item_id,omitempty"` // Optional. Lists only the shard that holds this item's stock.
+	ItemId        string                 `protobuf:"bytes,1,opt,name=item_id,json=itemId,proto3" json:"item_id,omitempty"`                    // Optional. Lists only the shard that holds this item's stock.
+	CheckBalance  bool                   `protobuf:"varint,2,opt,name=check_balance,json=checkBalance,proto3" json:"check_balance,omitempty"` // Sets is_balanced and balance_waits.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -69,6 +69,13 @@ func (x *GetStatusRequest) GetItemId() string {
 	return ""
 }
 
+func (x *GetStatusRequest) GetCheckBalance() bool {
+	if x != nil {
+		return x.CheckBalance
+	}
+	return false
+}
+
 type GetStatusResponse struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Nodes             []*NodeStatus          `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
@@ -83,8 +90,12 @@ type GetStatusResponse struct {
 	GatewayVersion    uint32                 `protobuf:"varint,10,opt,name=gateway_version,json=gatewayVersion,proto3" json:"gateway_version,omitempty"`            // Every server refuses older gateways.
 	UpgradeBlockers   []string               `protobuf:"bytes,11,rep,name=upgrade_blockers,json=upgradeBlockers,proto3" json:"upgrade_blockers,omitempty"`          // What keeps those two below the version of the newest binary.
 	IsExpirySuspended bool                   `protobuf:"varint,12,opt,name=is_expiry_suspended,json=isExpirySuspended,proto3" json:"is_expiry_suspended,omitempty"` // Restored holds do not expire until ResumeExpiry.
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	Causes            []string               `protobuf:"bytes,13,rep,name=causes,proto3" json:"causes,omitempty"`                                                   // The warnings, with those of one cause merged into one line.
+	// With check_balance: every node and shard is healthy, and no split, move or leadership transfer is left.
+	IsBalanced    bool     `protobuf:"varint,14,opt,name=is_balanced,json=isBalanced,proto3" json:"is_balanced,omitempty"`
+	BalanceWaits  []string `protobuf:"bytes,15,rep,name=balance_waits,json=balanceWaits,proto3" json:"balance_waits,omitempty"` // With check_balance: what keeps is_balanced false.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -201,6 +212,27 @@ func (x *GetStatusResponse) GetIsExpirySuspended() bool {
 	return false
 }
 
+func (x *GetStatusResponse) GetCauses() []string {
+	if x != nil {
+		return x.Causes
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetIsBalanced() bool {
+	if x != nil {
+		return x.IsBalanced
+	}
+	return false
+}
+
+func (x *GetStatusResponse) GetBalanceWaits() []string {
+	if x != nil {
+		return x.BalanceWaits
+	}
+	return nil
+}
+
 type NodeStatus struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Address          string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -212,8 +244,10 @@ type NodeStatus struct {
 	State            string                 `protobuf:"bytes,7,opt,name=state,proto3" json:"state,omitempty"`                                               // For example "active" or "decommissioning".
 	AwaitedAddresses []string               `protobuf:"bytes,8,rep,name=awaited_addresses,json=awaitedAddresses,proto3" json:"awaited_addresses,omitempty"` // The voters that this node's restarted replicas wait for.
 	Version          uint32                 `protobuf:"varint,9,opt,name=version,proto3" json:"version,omitempty"`                                          // The highest cluster version that the node supports, or 0 if the metadata leader has version 1.
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The node is live, or a server at its address answers this gateway although the metadata leader has no heartbeat.
+	IsRunning     bool `protobuf:"varint,10,opt,name=is_running,json=isRunning,proto3" json:"is_running,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -307,6 +341,13 @@ func (x *NodeStatus) GetVersion() uint32 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetIsRunning() bool {
+	if x != nil {
+		return x.IsRunning
+	}
+	return false
 }
 
 type ShardStatus struct {
@@ -1390,9 +1431,10 @@ var File_jorvik_v1_admin_proto protoreflect.FileDescriptor
 
 const file_jorvik_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x15jorvik/v1/admin.proto\x12\tjorvik.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"+\n" +
+	"\x15jorvik/v1/admin.proto\x12\tjorvik.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"P\n" +
 	"\x10GetStatusRequest\x12\x17\n" +
-	"\aitem_id\x18\x01 \x01(\tR\x06itemId\"\xe6\x03\n" +
+	"\aitem_id\x18\x01 \x01(\tR\x06itemId\x12#\n" +
+	"\rcheck_balance\x18\x02 \x01(\bR\fcheckBalance\"\xc4\x04\n" +
 	"\x11GetStatusResponse\x12+\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x15.jorvik.v1.NodeStatusR\x05nodes\x12.\n" +
 	"\x06shards\x18\x02 \x03(\v2\x16.jorvik.v1.ShardStatusR\x06shards\x12\x1f\n" +
@@ -1410,7 +1452,11 @@ const file_jorvik_v1_admin_proto_rawDesc = "" +
 	"\x0fgateway_version\x18\n" +
 	" \x01(\rR\x0egatewayVersion\x12)\n" +
 	"\x10upgrade_blockers\x18\v \x03(\tR\x0fupgradeBlockers\x12.\n" +
-	"\x13is_expiry_suspended\x18\f \x01(\bR\x11isExpirySuspended\"\x83\x02\n" +
+	"\x13is_expiry_suspended\x18\f \x01(\bR\x11isExpirySuspended\x12\x16\n" +
+	"\x06causes\x18\r \x03(\tR\x06causes\x12\x1f\n" +
+	"\vis_balanced\x18\x0e \x01(\bR\n" +
+	"isBalanced\x12#\n" +
+	"\rbalance_waits\x18\x0f \x03(\tR\fbalanceWaits\"\xa2\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
@@ -1421,7 +1467,10 @@ const file_jorvik_v1_admin_proto_rawDesc = "" +
 	"\x04zone\x18\x06 \x01(\tR\x04zone\x12\x14\n" +
 	"\x05state\x18\a \x01(\tR\x05state\x12+\n" +
 	"\x11awaited_addresses\x18\b \x03(\tR\x10awaitedAddresses\x12\x18\n" +
-	"\aversion\x18\t \x01(\rR\aversion\"\x96\x02\n" +
+	"\aversion\x18\t \x01(\rR\aversion\x12\x1d\n" +
+	"\n" +
+	"is_running\x18\n" +
+	" \x01(\bR\tisRunning\"\x96\x02\n" +
 	"\vShardStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x16\n" +

@@ -40,7 +40,7 @@ func (l *leader) requestPlan() {
 	e.isPlanning = true
 	l.group.Loop().After(planDelay, l.whileLeading(func() {
 		e.isRequested = false
-		cluster := l.describeCluster()
+		cluster := l.observeCluster()
 		var steps []placement.Step
 		// Planning a large cluster takes milliseconds, which the oracle cannot spare.
 		l.group.Loop().Background(func() { steps = placement.Plan(cluster) }, l.whileLeading(func() {
@@ -51,6 +51,14 @@ func (l *leader) requestPlan() {
 			}
 		}))
 	}))
+}
+
+// observeCluster is describeCluster with the stalls. It also updates the stall detector and the metrics.
+func (l *leader) observeCluster() placement.Cluster {
+	cluster := l.describeCluster()
+	l.executor.stalls.MarkStalls(l.runtime.Now(), l.config.HeartbeatInterval, cluster)
+	updateLeaderMetrics(cluster, l.state.SafePoint, len(l.listMissingRanges()))
+	return cluster
 }
 
 func (l *leader) describeCluster() placement.Cluster {
@@ -70,8 +78,6 @@ func (l *leader) describeCluster() placement.Cluster {
 				now-sent.sentAt < stepTimeoutHeartbeats*l.config.HeartbeatInterval
 		}
 	}
-	l.executor.stalls.MarkStalls(now, l.config.HeartbeatInterval, cluster)
-	updateLeaderMetrics(cluster, l.state.SafePoint, len(l.listMissingRanges()))
 	return cluster
 }
 

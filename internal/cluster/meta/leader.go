@@ -161,6 +161,8 @@ func (l *leader) handleRequest(from keyspace.Address, r request, respond func(re
 		}
 	case r.Status:
 		l.group.Confirm(func() { l.respondInBackground(respond, reply{Status: l.getStatus()}) })
+	case r.Balance:
+		l.group.Confirm(func() { l.respondWithBalance(respond) })
 	case r.CommitRecords != nil:
 		l.group.Confirm(func() { respond(reply{CommitRecords: l.state.findCommitRecords(r.CommitRecords.Ranges)}) })
 	case r.LossTS:

@@ -64,6 +64,7 @@ type request struct {
 	Heartbeat     *heartbeat            `json:",omitzero"`
 	Directory     *directoryRequest     `json:",omitzero"`
 	Status        bool                  `json:",omitzero"`
+	Balance       bool                  `json:",omitzero"`
 	Hold          *keyspace.Timestamp   `json:",omitzero"`
 	AdvanceAbove  *keyspace.Timestamp   `json:",omitzero"`
 	TimestampBand keyspace.Band         `json:",omitzero"`
@@ -93,6 +94,7 @@ type reply struct {
 	Heartbeat          heartbeatReply         `json:",omitzero"`
 	Directory          directoryReply         `json:",omitzero"`
 	Status             Status                 `json:",omitzero"`
+	BalanceWaits       []string               `json:",omitzero"`
 	Recovery           recovery.Response      `json:",omitzero"`
 	CommitRecords      recovery.CommitRecords `json:",omitempty"`
 	LossTS             keyspace.Timestamp     `json:",omitzero"`

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/orders/schema"
@@ -26,32 +27,49 @@ func (g *Gateway) getStatus(request *jorvikv1.GetStatusRequest, done func(*jorvi
 			return
 		}
 	}
-	go func() { done(g.fetchStatus(request.ItemId)) }()
+	go func() { done(g.fetchStatus(request)) }()
 }
 
-func (g *Gateway) fetchStatus(itemID string) (*jorvikv1.GetStatusResponse, error) {
+func (g *Gateway) fetchStatus(request *jorvikv1.GetStatusRequest) (*jorvikv1.GetStatusResponse, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), metadataTimeout)
 	defer cancel()
 	cluster, err := awaitResult(ctx, g.metadata.GetStatus)
 	if err != nil {
 		return nil, status.ErrNoMetadataLeader
 	}
-	if itemID != "" {
-		position := schema.GetStockPosition(itemID)
+	var balanceWaits []string
+	if request.CheckBalance { // It follows the list of nodes, so it covers every listed one.
+		if balanceWaits, err = awaitResult(ctx, g.metadata.GetBalanceWaits); err != nil {
+			return nil, status.ErrNoMetadataLeader
+		}
+	}
+	if request.ItemId != "" {
+		position := schema.GetStockPosition(request.ItemId)
 		cluster.Shards = slices.DeleteFunc(slices.Clone(cluster.Shards), func(shard meta.ShardStatus) bool { return !shard.Range.Contains(position) })
 	}
 	restoreNotices := make(chan string, 1)
 	go func() { restoreNotices <- g.fetchRestoreNotice() }()
 	response := status.BuildResponse(cluster)
+	runningAddresses := make(chan []keyspace.Address, 1)
+	g.metadata.ProbeSilentNodes(cluster.Nodes, func(addresses []keyspace.Address) { runningAddresses <- addresses })
 	g.collectLockStatistics(cluster.Shards, response)
+	select {
+	case addresses := <-runningAddresses:
+		status.MarkRunningNodes(response, addresses)
+	case <-ctx.Done():
+	}
 	for index, shard := range cluster.Shards {
 		if message := response.Shards[index]; message.Error != "" && shard.BlockingError != "" {
 			message.Error = shard.BlockingError
 		}
 	}
-	response.Warnings = status.ListWarnings(cluster, response, g.monitor.ListSuspects())
+	status.AddWarnings(response, cluster, g.monitor.ListSuspects())
+	if request.CheckBalance {
+		status.SetBalance(response, balanceWaits)
+	}
 	if notice := <-restoreNotices; notice != "" {
-		response.Warnings, response.IsExpirySuspended = append(response.Warnings, notice), notice == suspensionNotice
+		response.Warnings, response.Causes = append(response.Warnings, notice), append(response.Causes, notice)
+		response.IsExpirySuspended = notice == suspensionNotice
 	}
 	return response, nil
 }

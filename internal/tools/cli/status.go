@@ -14,15 +14,16 @@ import (
 )
 
 func newStatusCommand() *cobra.Command {
-	request := &jorvikv1.GetStatusRequest{}
+	request, wait := &jorvikv1.GetStatusRequest{}, &balanceWait{}
 	cmd := newClientCommand(&cobra.Command{
 		Use:   "status",
 		Short: "Show nodes, shards, leaders and locks",
 		Example: `  jorvik status
-  jorvik status --item lamp --json`,
+  jorvik status --item lamp --json
+  jorvik status --wait-balanced --nodes 6`,
 		Args: cobra.NoArgs,
 	}, func(cmd *cobra.Command, store *client.Client, flags *clientFlags) error {
-		response, err := store.GetStatus(cmd.Context(), request)
+		response, err := wait.fetchStatus(cmd.Context(), store, request, cmd.ErrOrStderr())
 		if err != nil {
 			return err
 		}
@@ -32,6 +33,7 @@ func newStatusCommand() *cobra.Command {
 		return writeStatusTables(cmd.OutOrStdout(), response)
 	})
 	addFilterFlag(cmd, &request.ItemId, "item", "list only the shard that holds the stock of item `ID`")
+	wait.addFlags(cmd)
 	return cmd
 }
 
@@ -48,6 +50,7 @@ type (
 		OldestLockAgeMS   int64             `json:"oldest_lock_age_ms"`
 		IsExpirySuspended bool              `json:"is_expiry_suspended"`
 		Warnings          []string          `json:"warnings"`
+		Causes            []string          `json:"causes"`
 		Nodes             []nodeStatusJSON  `json:"nodes"`
 		Shards            []shardStatusJSON `json:"shards"`
 	}
@@ -56,6 +59,7 @@ type (
 		Address          string   `json:"address"`
 		Zone             string   `json:"zone"`
 		Live             bool     `json:"live"`
+		IsRunning        bool     `json:"is_running"`
 		State            string   `json:"state"`
 		Version          uint32   `json:"version"`
 		ReplicaCount     int32    `json:"replica_count"`
@@ -80,13 +84,14 @@ func convertStatus(response *jorvikv1.GetStatusResponse) clusterStatusJSON {
 	cluster := clusterStatusJSON{
 		ClusterID: response.ClusterId, MetaLeader: response.MetaLeader, MetaVoters: cloneList(response.MetaVoters),
 		LockCount: response.LockCount, OldestLockAgeMS: response.OldestLockAgeMs, Warnings: cloneList(response.Warnings),
-		IsExpirySuspended: response.IsExpirySuspended,
-		ClusterVersion:    response.ClusterVersion, GatewayVersion: response.GatewayVersion, UpgradeBlockers: cloneList(response.UpgradeBlockers),
+		IsExpirySuspended: response.IsExpirySuspended, Causes: cloneList(response.Causes),
+		ClusterVersion: response.ClusterVersion, GatewayVersion: response.GatewayVersion, UpgradeBlockers: cloneList(response.UpgradeBlockers),
 		Nodes: []nodeStatusJSON{}, Shards: []shardStatusJSON{},
 	}
 	for _, node := range response.Nodes {
 		cluster.Nodes = append(cluster.Nodes, nodeStatusJSON{
-			ID: node.Id, Address: node.Address, Zone: node.Zone, Live: node.Live, State: node.State, Version: node.Version,
+			ID: node.Id, Address: node.Address, Zone: node.Zone, Live: node.Live, IsRunning: node.IsRunning,
+			State: node.State, Version: node.Version,
 			ReplicaCount: node.ReplicaCount, LeaderCount: node.LeaderCount, AwaitedAddresses: cloneList(node.AwaitedAddresses),
 		})
 	}
@@ -131,8 +136,8 @@ func writeStatusTables(writer io.Writer, response *jorvikv1.GetStatusResponse) e
 	for _, blocker := range response.UpgradeBlockers {
 		fmt.Fprintln(table, "\nUpgrade:", blocker)
 	}
-	for _, warning := range response.Warnings {
-		fmt.Fprintln(table, "\nWarning:", warning)
+	for _, cause := range response.Causes {
+		fmt.Fprintln(table, "\nWarning:", cause)
 	}
 	return table.Flush()
 }

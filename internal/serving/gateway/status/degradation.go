@@ -12,16 +12,21 @@ import (
 
 // listDegradationWarnings names the degraded servers, and the bad links between healthy ones.
 // ownSuspects are those of this gateway.
-func listDegradationWarnings(cluster meta.Status, ownSuspects []health.Suspect) (warnings []string) {
+func listDegradationWarnings(cluster meta.Status, ownSuspects []health.Suspect) (warnings []warning) {
 	isHealthy := map[keyspace.Address]bool{}
 	for _, node := range cluster.Nodes {
 		if isHealthy[node.Address] = node.IsLive && !node.IsDegraded; node.IsDegraded {
-			warnings = append(warnings, fmt.Sprintf("node %s is degraded: it answers much later than the others, so they take over its leaderships; check its network and its disk", node.Address))
+			warnings = append(warnings, newNodeWarning(string(node.Address),
+				"is degraded: it answers much later than the others, so they take over its leaderships; check its network and its disk",
+				"are degraded: they answer much later than the others, which take over their leaderships; check their networks and disks"))
 		}
 	}
 	addLink := func(from string, to keyspace.Address) {
 		if isHealthy[to] {
-			warnings = append(warnings, fmt.Sprintf("the link from %s to node %s is slow or broken", from, to))
+			warnings = append(warnings, warning{
+				text:    fmt.Sprintf("the link from %s to node %s is slow or broken", from, to),
+				subject: fmt.Sprintf("from %s to node %s", from, to), cause: cause{noun: "the links", predicate: "are slow or broken"},
+			})
 		}
 	}
 	for _, node := range cluster.Nodes {
@@ -38,7 +43,7 @@ func listDegradationWarnings(cluster meta.Status, ownSuspects []health.Suspect) 
 }
 
 // listZoneWarnings names the zones whose loss would stop a shard.
-func listZoneWarnings(cluster meta.Status) (warnings []string) {
+func listZoneWarnings(cluster meta.Status) (warnings []warning) {
 	zones := map[keyspace.Address]string{}
 	for _, node := range cluster.Nodes {
 		zones[node.Address] = node.Zone
@@ -49,8 +54,12 @@ func listZoneWarnings(cluster meta.Status) (warnings []string) {
 			shardCounts[zone]++
 		}
 	}
+	const remedy = "keep live nodes in three zones"
 	for _, zone := range slices.Sorted(maps.Keys(shardCounts)) {
-		warnings = append(warnings, fmt.Sprintf("zone %s holds the majority of %d shards, so its loss would stop them; keep live nodes in three zones", zone, shardCounts[zone]))
+		warnings = append(warnings, warning{
+			text:    fmt.Sprintf("zone %s holds the majority of %d shards, so its loss would stop them; %s", zone, shardCounts[zone], remedy),
+			subject: zone, cause: cause{"zones", "each hold the majority of some shards, which their loss would stop", remedy},
+		})
 	}
 	return warnings
 }

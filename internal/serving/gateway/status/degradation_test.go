@@ -18,9 +18,9 @@ func TestWarningsBlameALinkOnlyBetweenHealthyNodes(t *testing.T) {
 		{Address: "y", IsLive: true},
 	}}, []health.Suspect{{Address: "slow"}, {Address: "x"}})
 	require.Len(t, warnings, 3)
-	require.Contains(t, warnings[0], "node slow is degraded")
-	require.Contains(t, warnings[1], "from node x to node y")
-	require.Contains(t, warnings[2], "from this gateway to node x")
+	require.Contains(t, warnings[0].text, "node slow is degraded")
+	require.Contains(t, warnings[1].text, "from node x to node y")
+	require.Contains(t, warnings[2].text, "from this gateway to node x")
 }
 
 func TestWarningNamesAZoneWithAMajority(t *testing.T) {
@@ -34,7 +34,7 @@ func TestWarningNamesAZoneWithAMajority(t *testing.T) {
 		warnings := listZoneWarnings(cluster)
 		require.Len(t, warnings, expectedCount, zones)
 		for _, warning := range warnings {
-			require.Contains(t, warning, "zone b holds the majority of 1 shards")
+			require.Contains(t, warning.text, "zone b holds the majority of 1 shards")
 		}
 	}
 }
@@ -44,7 +44,7 @@ func TestWarningNamesRangesWithoutAShard(t *testing.T) {
 	missing := keyspace.Table(1).Range()
 	warnings := listRepairWarnings(meta.Status{MissingRanges: []keyspace.Range{missing}})
 	require.Len(t, warnings, 1)
-	require.Contains(t, warnings[0], missing.String())
+	require.Contains(t, warnings[0].text, missing.String())
 }
 
 func TestUnlistedShardsRemedyPrecedesTheMissingRange(t *testing.T) {
@@ -53,5 +53,5 @@ func TestUnlistedShardsRemedyPrecedesTheMissingRange(t *testing.T) {
 		UnlistedBlockingErrors: map[keyspace.ShardID]string{7: "the reason; the remedy"},
 	})
 	require.Len(t, warnings, 2)
-	require.Equal(t, "shard 7 has no leader: the reason; the remedy", warnings[0])
+	require.Equal(t, "shard 7 has no leader: the reason; the remedy", warnings[0].text)
 }

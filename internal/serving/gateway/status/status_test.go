@@ -10,11 +10,11 @@ import (
 
 func TestWarningAdvisesADeclarationOnlyOfANodeThatIsDown(t *testing.T) {
 	warnings := listAvailabilityWarnings(&jorvikv1.GetStatusResponse{Nodes: []*jorvikv1.NodeStatus{
-		{Address: "a", Live: true, AwaitedAddresses: []string{"b", "c"}}, {Address: "b", Live: true}, {Address: "c"},
+		{Address: "a", Live: true, IsRunning: true, AwaitedAddresses: []string{"b", "c"}}, {Address: "b", IsRunning: true}, {Address: "c"},
 	}})
 	require.Len(t, warnings, 2)
-	require.Contains(t, warnings[0], "waits for b")
-	require.NotContains(t, warnings[0], "declare-lost")
-	require.Contains(t, warnings[1], "waits for c")
-	require.Contains(t, warnings[1], "declare-lost")
+	require.Contains(t, warnings[0].text, "waits for b")
+	require.NotContains(t, warnings[0].text, "declare-lost")
+	require.Contains(t, warnings[1].text, "waits for c")
+	require.Contains(t, warnings[1].text, "declare-lost")
 }

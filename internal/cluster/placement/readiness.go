@@ -1,0 +1,68 @@
+package placement
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+)
+
+// ListBalanceWaits returns the reasons for which placement is not final. It is empty if every node and shard is
+// healthy, and Plan has no step even without its rate limits.
+func ListBalanceWaits(cluster Cluster) []string {
+	counts, isMember := map[string]int{}, map[keyspace.Address]bool{}
+	activeNodeCount := newPlanner(cluster).activeNodeCount
+	for _, shard := range cluster.Shards {
+		for _, member := range shard.Replicas {
+			isMember[member.Address] = true
+		}
+		switch voterCount := len(shard.ListVoters()); {
+		case shard.Leader == "":
+			counts["shards without a leader"]++
+		case shard.IsChanging || voterCount < len(shard.Replicas):
+			counts["shards that are changing"]++
+		case len(shard.Lagging) > 0:
+			counts["shards with a replica that is behind"]++
+		case voterCount < min(GetVoterCount(shard.ID, activeNodeCount), activeNodeCount):
+			counts["shards with too few voters"]++
+		}
+	}
+	var waits []string
+	cluster.Nodes = slices.Clone(cluster.Nodes)
+	for i := range cluster.Nodes {
+		node := &cluster.Nodes[i]
+		node.IsRateLimited = false
+		if reason := explainNodeWait(node, isMember[node.Address]); reason != "" {
+			waits = append(waits, fmt.Sprintf("node %s %s", node.Address, reason))
+		}
+	}
+	for _, step := range Plan(cluster) {
+		counts["next steps of kind "+GetStepName(step.Kind)]++
+	}
+	for _, reason := range slices.Sorted(maps.Keys(counts)) {
+		waits = append(waits, fmt.Sprintf("%s: %d", reason, counts[reason]))
+	}
+	return waits
+}
+
+// explainNodeWait returns why Plan leaves node out of balancing, or an empty string if it does not or never will use it.
+func explainNodeWait(node *Node, hasReplicas bool) string {
+	switch {
+	case !hasReplicas && (node.Health == Dead || node.IsDecommissioning):
+		return ""
+	case node.Health < Live:
+		return "sends no heartbeats"
+	case node.IsDecommissioning:
+		return "is being decommissioned"
+	case node.HasDiskFault:
+		return "has a disk fault"
+	case node.Health == Live:
+		return "is not ready, or has only just become ready"
+	case node.IsInBackoff:
+		return "is degraded, or recently was"
+	case len(node.SilentPeers) > 0:
+		return fmt.Sprintf("gets no heartbeats from %v", node.SilentPeers)
+	}
+	return ""
+}

@@ -1,0 +1,111 @@
+package status
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/cluster/meta"
+	"github.com/jorvik-market/jorvik/internal/cluster/placement"
+	"github.com/jorvik-market/jorvik/internal/network/health"
+)
+
+// AddWarnings sets the warnings and causes of response, which has the shards' errors and the running nodes.
+// ownSuspects are those of this gateway.
+func AddWarnings(response *jorvikv1.GetStatusResponse, cluster meta.Status, ownSuspects []health.Suspect) {
+	warnings := slices.Concat(
+		listRepairWarnings(cluster), listAvailabilityWarnings(response),
+		listDegradationWarnings(cluster, ownSuspects), listZoneWarnings(cluster))
+	for _, each := range warnings {
+		response.Warnings = append(response.Warnings, each.text)
+	}
+	response.Causes = mergeWarnings(warnings)
+}
+
+// newBlockedShardWarning splits blockingError, which has the form "REASON[: DETAIL]; REMEDY".
+func newBlockedShardWarning(shard keyspace.ShardID, blockingError string) warning {
+	diagnosis, remedy, _ := strings.Cut(blockingError, "; ")
+	reason, detail, _ := strings.Cut(diagnosis, ": ")
+	return warning{
+		text:    fmt.Sprintf("shard %d has no leader: %s", shard, blockingError),
+		subject: fmt.Sprintf("%d", shard), detail: detail, cause: cause{"shards", "have no leader: " + reason, remedy},
+	}
+}
+
+// listRepairWarnings reports the ranges without a shard, the shards that cannot recover by themselves, faulty disks, corrupt replicas and demoted voters.
+func listRepairWarnings(cluster meta.Status) (warnings []warning) {
+	for _, id := range slices.Sorted(maps.Keys(cluster.UnlistedBlockingErrors)) {
+		warnings = append(warnings, newBlockedShardWarning(id, cluster.UnlistedBlockingErrors[id]))
+	}
+	if len(cluster.MissingRanges) > 0 {
+		warnings = append(warnings, warning{text: fmt.Sprintf(
+			"the ranges %v have no shard, so calls for their keys fail; repair any other fault first, "+
+				"and if this one remains, bring back a disk that has those shards, or restore a backup into a new cluster",
+			cluster.MissingRanges)})
+	}
+	demotedCounts := map[keyspace.Address]int{}
+	for _, shard := range append([]meta.ShardStatus{{Route: cluster.Meta}}, cluster.Shards...) {
+		if shard.BlockingError != "" {
+			warnings = append(warnings, newBlockedShardWarning(shard.ID, shard.BlockingError))
+		}
+		for _, member := range shard.Replicas {
+			if member.IsLearner && len(shard.ListVoters()) < placement.ReplicationFactor {
+				demotedCounts[member.Address]++
+			}
+		}
+	}
+	for _, node := range cluster.Nodes {
+		if node.HasDiskFault {
+			warnings = append(warnings, newNodeWarning(string(node.Address),
+				"has a disk that is full, failing or slow; read its log, and free space or replace the disk",
+				"have disks that are full, failing or slow; read their logs, and free space or replace the disks"))
+		}
+		if len(node.CorruptShards) > 0 {
+			warnings = append(warnings, newNodeWarning(string(node.Address),
+				fmt.Sprintf("has damaged replicas of the shards %v; read its log and check its disk", node.CorruptShards),
+				"have damaged replicas; read their logs and check their disks"))
+		}
+	}
+	for _, address := range slices.Sorted(maps.Keys(demotedCounts)) {
+		warnings = append(warnings, newNodeWarning(string(address),
+			fmt.Sprintf("does not vote in %d shards, which have fewer than three voters until it has caught up or is replaced; "+
+				"stop no other node", demotedCounts[address]),
+			"do not vote in some shards, which have fewer than three voters until they have caught up or are replaced; stop no other node"))
+	}
+	return warnings
+}
+
+func listAvailabilityWarnings(response *jorvikv1.GetStatusResponse) (warnings []warning) {
+	isRunning := map[string]bool{}
+	for _, node := range response.Nodes {
+		isRunning[node.Address] = node.IsRunning
+	}
+	for _, node := range response.Nodes {
+		switch {
+		case node.Live || node.ReplicaCount == 0:
+		case node.IsRunning:
+			warnings = append(warnings, newNodeWarning(node.Address,
+				"runs, but the metadata leader has no heartbeat from it yet; if that lasts, see its /readyz",
+				"run, but the metadata leader has no heartbeat from them yet; if that lasts, see their /readyz"))
+		default:
+			warnings = append(warnings, newNodeWarning(node.Address,
+				fmt.Sprintf("is down and holds %d replicas", node.ReplicaCount), "are down and hold replicas"))
+		}
+		for _, address := range node.AwaitedAddresses {
+			advice := "start that node or, if it cannot return, run `jorvik node declare-lost`"
+			if isRunning[address] {
+				advice = "that node runs; see the other warnings, and /readyz of both"
+			}
+			awaited := address + ": " + advice
+			warnings = append(warnings, newNodeWarning(node.Address, "waits for "+awaited, "wait for "+awaited))
+		}
+	}
+	if failedCount := countFailedShards(response); failedCount > 0 {
+		text := fmt.Sprintf("%d of %d shards did not answer; lock_count omits them", failedCount, len(response.Shards))
+		warnings = append(warnings, warning{text: text})
+	}
+	return warnings
+}
