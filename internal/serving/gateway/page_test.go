@@ -3,13 +3,20 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"html"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
 
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/tools/localcluster"
 )
 
@@ -58,4 +65,66 @@ func TestStatusPageShowsNoFiguresWithoutAQuorum(t *testing.T) {
 	require.Equal(t, "––––", page.evaluateText(`[...document.querySelectorAll("#live-nodes, #available-shards, #lock-count, #oldest-lock, #nodes, #shards")].map((e) => e.textContent).join("")`))
 	require.NoError(t, errors.Join(cluster.Restart("server-1"), cluster.Restart("server-2")))
 	page.waitForContent(">3 / 3<")
+}
+
+// pageBackend serves the status page with figures that a test sets.
+type pageBackend struct {
+	traffic, status atomic.Pointer[string]
+}
+
+// ServeHTTP never answers a request whose figures are nil.
+func (b *pageBackend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	figures := map[string]*atomic.Pointer[string]{"/traffic.json": &b.traffic, "/v1/status": &b.status}[r.URL.Path]
+	if figures == nil {
+		http.FileServer(http.Dir("httpapi/page")).ServeHTTP(w, r)
+	} else if body := figures.Load(); body != nil {
+		_, _ = io.WriteString(w, *body)
+	} else {
+		<-r.Context().Done()
+	}
+}
+
+func (b *pageBackend) setRates(committed, rejected, refused, unknown int) {
+	b.traffic.Store(new(fmt.Sprintf(`{"hot_items": [], "samples": [{"unix_ms": 1, "p50_ms": 1, "p99_ms": 2, "orders_per_second":
+		{"committed": %d, "rejected": %d, "refused": %d, "unknown": %d, "aborted": 0, "invalid": 0}}]}`, committed, rejected, refused, unknown)))
+}
+
+func (b *pageBackend) setStatus(t *testing.T, status *jorvikv1.GetStatusResponse) {
+	status.Shards = []*jorvikv1.ShardStatus{{Id: 2}}
+	body, err := protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true}.Marshal(status)
+	require.NoError(t, err)
+	b.status.Store(new(string(body)))
+}
+
+func TestStatusPageStates(t *testing.T) {
+	t.Parallel()
+	backend := new(pageBackend)
+	backend.setRates(4, 96, 0, 0)
+	backend.setStatus(t, &jorvikv1.GetStatusResponse{})
+	server := httptest.NewServer(backend)
+	t.Cleanup(server.Close)
+	page := startBrowser(t)
+	page.runAction(chromedp.Navigate(server.URL))
+	page.waitForContent(">healthy<", ">0%<")
+
+	backend.setRates(98, 0, 2, 0)
+	page.waitForContent(">degraded<", ">2%<")
+	backend.setRates(4, 0, 90, 6)
+	page.waitForContent(">failing<", ">96%<", "90% are refused, and 6% have an unknown outcome")
+
+	backend.setRates(100, 0, 0, 0)
+	backend.setStatus(t, &jorvikv1.GetStatusResponse{
+		Warnings: []string{"first warning", "second warning"}, Causes: []string{"their cause"},
+		Nodes: []*jorvikv1.NodeStatus{{Address: "a", IsRunning: true}},
+	})
+	content := page.waitForContent(">degraded<", ">0%<", ">their cause<", ">running, no heartbeat<")
+	require.NotContains(t, content, "first warning")
+
+	backend.setStatus(t, &jorvikv1.GetStatusResponse{})
+	page.waitForContent(">healthy<")
+	backend.status.Store(nil)
+	// The request is still open, so the page has no error to report.
+	page.waitForContent(">no answer<")
+	content = page.waitForContent(`data-source="cluster" class="stale"`)
+	require.Regexp(t, `cluster figures ([4-9]|\d\d)\.\d s old`, content)
 }

@@ -5,11 +5,19 @@ const MIN_PLOT_SPAN_MS = 30_000;
 const MAX_SHARD_ROW_COUNT = 200;
 // It exceeds the gateway's own timeout, whose error names the cause.
 const REQUEST_TIMEOUT_MS = 8000;
+// During an outage the gateway takes 1 to 5 s to report it, so a status request that is open for longer ends "healthy".
+const OVERDUE_REQUEST_MS = 750;
+const STALE_FIGURES_MS = 4000;
+const FAILURE_SAMPLE_COUNT = 3;
+// From these shares of failed orders on, the state is at best "degraded" and "failing".
+const DEGRADED_SHARE = 0.01;
+const FAILING_SHARE = 0.5;
 
 const getElement = (id) => document.getElementById(id);
 const formatCount = (value) => (typeof value === "string" ? BigInt(value) : Math.round(value)).toLocaleString("en-US");
 const formatCompact = new Intl.NumberFormat("en-US", { notation: "compact", maximumSignificantDigits: 3 }).format;
 const formatMilliseconds = (value) => (value >= 1000 ? `${(value / 1000).toFixed(1)} s` : `${formatCompact(value)} ms`);
+const formatShare = (share) => (share > 0 && share < 0.001 ? "< 0.1%" : `${Math.floor(share * 1000) / 10}%`);
 const formatBytes = (value) => `${formatCount(Number(value) / 2 ** 20)} MiB`;
 
 function createElement(tag, text, className = "") {
@@ -100,6 +108,18 @@ function renderPlot(name, samples, series, formatValue) {
     createElement("li", `${seriesName} ${formatValue(getValue(samples.at(-1)))}`, seriesName)));
 }
 
+// A rejection is an answer, and an invalid order is the caller's fault, so neither is a failure.
+function countFailures(samples) {
+  const sumRates = (outcome) => samples.reduce((sum, sample) => sum + sample.orders_per_second[outcome], 0);
+  const total = OUTCOMES.reduce((sum, outcome) => sum + sumRates(outcome), 0);
+  const [refused, unknown] = [sumRates("refused"), sumRates("unknown")];
+  if (!total) return { failedShare: null, warnings: [] };
+  const failedShare = (refused + unknown) / total;
+  const warning = `${formatShare(failedShare)} of this gateway's orders fail: ` +
+    `${formatShare(refused / total)} are refused, and ${formatShare(unknown / total)} have an unknown outcome`;
+  return { failedShare, warnings: failedShare >= DEGRADED_SHARE ? [warning] : [] };
+}
+
 // hotItems is null while the traffic figures are unavailable.
 let hotItems = [];
 
@@ -115,6 +135,10 @@ async function refreshTraffic() {
   getElement("tail-latency").textContent = formatLatency(samples.at(-1).p99_ms);
   renderPlot("rate", samples, OUTCOMES.map((name) => ({ name, getValue: (sample) => sample.orders_per_second[name] })), formatCount);
   renderPlot("latency", samples, ["p50", "p99"].map((name) => ({ name, getValue: (sample) => sample[`${name}_ms`] || null })), formatLatency);
+  const failures = countFailures(samples.slice(-FAILURE_SAMPLE_COUNT));
+  getElement("failed-share").textContent = failures.failedShare === null ? "–" : formatShare(failures.failedShare);
+  getElement("failed-share").classList.toggle("bad", failures.warnings.length > 0);
+  return failures;
 }
 
 async function refreshItems() {
@@ -144,7 +168,7 @@ async function refreshCluster() {
   const getMetadataRole = ({ address }) => (address === cluster.meta_leader ? "leader" : cluster.meta_voters.includes(address) ? "voter" : "");
   renderTable("nodes", nodes.toSorted((a, b) => a.live - b.live), [
     ["Address", (node) => node.address],
-    ["State", (node) => (node.live ? node.state : "down")],
+    ["State", (node) => (node.live ? node.state : node.is_running ? "running, no heartbeat" : "down")],
     ["Zone", (node) => node.zone],
     ["Metadata", getMetadataRole],
     ["Version", (node) => node.version || "–", "number"],
@@ -162,55 +186,86 @@ async function refreshCluster() {
     ["Locks", (shard) => (shard.error ? "–" : formatCount(shard.lock_count)), "number"],
     ["Oldest lock", (shard) => (shard.lock_count === "0" ? "–" : formatMilliseconds(Number(shard.oldest_lock_age_ms))), "number"],
   ], { isBad: (shard) => shard.error });
-  return { warnings: cluster.warnings, isAvailable: shards.some((shard) => !shard.error) };
+  return { warnings: cluster.causes, isAvailable: shards.some((shard) => !shard.error) };
 }
 
 function clearFigures(source) {
   for (const element of document.querySelectorAll(`[data-source="${source}"]`)) element.textContent = element.tagName === "DD" ? "–" : "";
 }
 
+const BADGE_CLASSES = { healthy: "good", connecting: "", "no answer": "uncertain" };
+
+// Replacing unchanged warnings would repeat the alert in a screen reader, and clear a text selection.
 function renderHealth(state, warnings) {
-  Object.assign(getElement("health"), { textContent: state, className: `badge ${{ healthy: "good", connecting: "" }[state] ?? "bad"}` });
-  getElement("warnings").replaceChildren(...warnings.map((warning) => createElement("li", warning)));
+  Object.assign(getElement("health"), { textContent: state, className: `badge ${BADGE_CLASSES[state] ?? "bad"}` });
+  const list = getElement("warnings");
+  if (list.children.length === warnings.length && warnings.every((warning, index) => list.children[index].textContent === warning)) return;
+  list.replaceChildren(...warnings.map((warning) => createElement("li", warning)));
 }
 
-const resultsBySource = new Map();
+// result is that of the last refresh. figuresAt is the start of the refresh whose figures are shown, and
+// requestedAt that of the open one. Each is null if there is none.
+const createSource = () => ({ result: null, figuresAt: null, requestedAt: null });
+const sources = { traffic: createSource(), item: createSource(), cluster: createSource() };
 let wasTokenAccepted = false;
 let isTokenRefused = false;
 
+const getElapsed = (time) => (time === null ? 0 : performance.now() - time);
+const isStale = (source) => getElapsed(source.figuresAt) > STALE_FIGURES_MS;
+
+function chooseState(warnings) {
+  const { cluster, traffic } = sources;
+  if (!cluster.result) return "connecting";
+  if (!cluster.result.isAvailable) return "unavailable";
+  if (traffic.result?.failedShare >= FAILING_SHARE) return "failing";
+  if (warnings.length) return "degraded";
+  return getElapsed(cluster.requestedAt) > OVERDUE_REQUEST_MS || isStale(cluster) || isStale(traffic) ? "no answer" : "healthy";
+}
+
 function renderResults() {
-  const warnings = [...resultsBySource.values()].flatMap((result) => result?.warnings ?? []);
-  const cluster = resultsBySource.get("cluster");
-  if (!cluster) renderHealth("connecting", warnings);
-  else if (!cluster.isAvailable) renderHealth("unavailable", warnings);
-  else renderHealth(warnings.length ? "degraded" : "healthy", warnings);
+  if (isTokenRefused) return;
+  const warnings = Object.values(sources).flatMap((source) => source.result?.warnings ?? []);
+  renderHealth(chooseState(warnings), warnings);
+  const formatAge = ({ figuresAt }) => (figuresAt === null ? "unavailable" : `${(getElapsed(figuresAt) / 1000).toFixed(1)} s old`);
+  getElement("age").textContent = `cluster figures ${formatAge(sources.cluster)} · traffic figures ${formatAge(sources.traffic)}`;
+  for (const element of document.querySelectorAll("[data-source]")) element.classList.toggle("stale", isStale(sources[element.dataset.source]));
 }
 
 // Reloading makes the browser ask for a token once.
 function requestLogin(error) {
   if (isTokenRefused) return;
   isTokenRefused = true;
-  for (const source of resultsBySource.keys()) clearFigures(source);
+  for (const name of Object.keys(sources)) clearFigures(name);
+  getElement("age").textContent = "";
   renderHealth("logged out", [`Reload the page to log in again: ${error.message}`]);
   if (wasTokenAccepted) location.reload();
 }
 
 // Each source refreshes on its own, so the plots continue while the cluster does not answer.
-async function pollSource(source, refresh, intervalMilliseconds) {
+// getDelay maps the duration of a refresh to the time until the next, both in milliseconds.
+async function pollSource(name, refresh, getDelay) {
+  const source = sources[name];
   while (!isTokenRefused) {
+    source.requestedAt = performance.now();
     try {
-      resultsBySource.set(source, await refresh());
-      wasTokenAccepted ||= source !== "item"; // Without hot items, that source sends no request.
+      source.result = await refresh();
+      source.figuresAt = source.requestedAt;
+      wasTokenAccepted ||= name !== "item"; // Without hot items, that source sends no request.
     } catch (error) {
       if (error instanceof LoginError) requestLogin(error);
-      clearFigures(source);
-      resultsBySource.set(source, { warnings: [`The ${source} figures are unavailable: ${error.message}`], isAvailable: false });
+      clearFigures(name);
+      source.result = { warnings: [`The ${name} figures are unavailable: ${error.message}`], isAvailable: false };
+      source.figuresAt = null;
     }
-    if (!isTokenRefused) renderResults();
-    await new Promise((resolve) => setTimeout(resolve, intervalMilliseconds));
+    const delay = getDelay(getElapsed(source.requestedAt));
+    source.requestedAt = null;
+    renderResults();
+    await new Promise((resolve) => setTimeout(resolve, delay));
   }
 }
 
-pollSource("traffic", refreshTraffic, 1000);
-pollSource("item", refreshItems, 1000);
-pollSource("cluster", refreshCluster, 2000);
+pollSource("traffic", refreshTraffic, () => 500);
+pollSource("item", refreshItems, () => 1000);
+// The status of a large cluster takes longer, and is requested less often.
+pollSource("cluster", refreshCluster, (duration) => Math.min(Math.max(10 * duration, 500), 2000));
+setInterval(renderResults, 100);
