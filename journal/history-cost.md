@@ -19,6 +19,7 @@ its disk busy. They are single runs unless a row has several figures. **No clust
 
 The leader answers with the indexes of the rows that need the disk, a lock or another shard, and those go singly. `bench --history-orders` generates the backup.
 4 million orders took 23 s on three replicas. An order, which is three rows, cost the servers 12 µs, the gateway 4.5 and `bench` 1.8, and stores 118 bytes.
+Prefetching the index for keys that are expected to be absent then took one server from 46.3 and 45.6 s of user time to 40.1 and 39.9, for 6 million orders.
 So 20 GB on each of nine nodes needs at least 3 minutes, and 2 TB on 90 nodes with 16 gateways at least 5 (calculated).
 
 ## What a full store showed
@@ -31,7 +32,12 @@ One server with 32 million orders (3.9 GB, 209 runs), and the whole sale at 20,0
 | Each shard knows its earliest expiry | 17 / 67 | |
 | The same with a cold page cache | 25 / 244 | Lists read 17 old orders each from the disk, which took a third of the server's CPU. The three cores were saturated. |
 
-The first row would have hit every large restore. The safe point could not serve as the bound, because it stays zero for a cluster's first ten minutes.
+Placements alone, at 100,000/s for 20 s, cost that server 12.7, 13.2 and 13.0 µs when empty, and 12.2, 10.7 and 11.4 with 40 million orders in 326 runs. Their p99 was 55, 48 and 55 ms, and then 97, 47 and 235.
+The runs were not alternate, and the log's syncs on the shared disk took 40% to 70% of the time, so **the cause of that tail is not established**. A collection of the full server's heap marks for 55 ms.
+
+The fill's 110,000 block reads had also loaded 7,700 whole partitions, 660 MB, because any partition was admitted at its eighth read. Those eight must now fall within 16,384 reads.
+
+The first row of the table would have hit every large restore. The safe point could not serve as the bound, because it stays zero for a cluster's first ten minutes.
 
 A restart with a cold page cache was ready after 8 s, which is 40 s for 20 GB (calculated). Four fifths of it is the scan for resident rows, which decodes every hold and
 redeemed coupon. The replica takes no leadership meanwhile. A first load of one part does not count, so small stores hold their elections as before.

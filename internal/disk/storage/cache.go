@@ -13,6 +13,9 @@ const (
 	pageReplacementInterval = 16
 	// blockAdmissionCount is the number of block reads that cost as much as reading their partition.
 	blockAdmissionCount = 8
+	// Those reads must fall within one period of missPeriodCount reads. In a store that is much larger
+	// than the cache, every partition would otherwise reach the count in time, and be read for nothing.
+	missPeriodCount = 1 << 14
 	// blockReplacementInterval is the number of misses of one partition for which a full cache admits it.
 	blockReplacementInterval = 256
 )
@@ -29,6 +32,8 @@ type blockSlot struct {
 	// data is nil while the blocks are not cached. Their checksums have been verified.
 	data      atomic.Pointer[[]byte]
 	missCount atomic.Uint32
+	// periodMissCount counts the misses in missPeriod. Concurrent misses may go uncounted.
+	missPeriod, periodMissCount atomic.Uint32
 }
 
 // partitionCache bounds the bytes in filled slots. A hit takes no lock and writes
@@ -39,6 +44,7 @@ type partitionCache struct {
 	getLentBytes            func() int64
 	// pageBytes and blockBytes change under mutex.
 	pageBytes, blockBytes atomic.Int64
+	blockMissCount        atomic.Uint64
 	// bytesByRank holds the bytes of key indexes for each table of evictionOrder, then for all others.
 	evictionOrder []keyspace.Table
 	bytesByRank   []atomic.Int64
@@ -123,12 +129,22 @@ func (c *partitionCache) checkPageAdmission() bool {
 	return c.pageBytes.Load()+cachedPageSize <= c.getPageLimit() || c.pageMissCount%pageReplacementInterval == 0
 }
 
-// admitsBlocks reports whether size bytes of blocks are worth caching after missCount reads of them.
-func (c *partitionCache) admitsBlocks(size int64, missCount uint32) bool {
-	if c.blockBytes.Load()+size <= c.getBlockLimit() {
-		return missCount >= blockAdmissionCount
+// blockMisses counts the reads of a partition's blocks since they were last cached, and within the current period.
+type blockMisses struct{ totalCount, periodCount uint32 }
+
+func (c *partitionCache) countBlockMiss(slot *blockSlot) blockMisses {
+	if period := uint32(c.blockMissCount.Add(1) / missPeriodCount); slot.missPeriod.Swap(period) != period {
+		slot.periodMissCount.Store(0)
 	}
-	return missCount%blockReplacementInterval == 0 && size <= c.getBlockLimit()
+	return blockMisses{slot.missCount.Add(1), slot.periodMissCount.Add(1)}
+}
+
+// admitsBlocks reports whether size bytes of blocks are worth caching after misses.
+func (c *partitionCache) admitsBlocks(size int64, misses blockMisses) bool {
+	if c.blockBytes.Load()+size <= c.getBlockLimit() {
+		return misses.periodCount >= blockAdmissionCount
+	}
+	return misses.totalCount%blockReplacementInterval == 0 && size <= c.getBlockLimit()
 }
 
 // offerBlocks may fill slot with data.
@@ -174,6 +190,7 @@ func (c *partitionCache) evictPageSlot(slot *pageSlot) {
 func (c *partitionCache) evictBlockSlot(slot *blockSlot) {
 	if data := slot.data.Swap(nil); data != nil {
 		slot.missCount.Store(0)
+		slot.periodMissCount.Store(0)
 		delete(c.blockSlots, slot)
 		c.blockBytes.Add(-int64(len(*data)))
 		cachedBlockBytes.Sub(float64(len(*data)))

@@ -39,12 +39,12 @@ func (c *partitionCache) preloadIndexPages(loaded *run) error {
 // recordBlockMiss notes that a lookup has read a block of a partition with the
 // given index page, and caches all its blocks if that happens often.
 func (c *partitionCache) recordBlockMiss(missed *partition, page *indexPage) error {
-	size, missCount := int64(missed.dataSize), missed.blocks.missCount.Add(1)
+	size, misses := int64(missed.dataSize), c.countBlockMiss(&missed.blocks)
 	if size > maxCachedPartitionSize {
 		return nil
 	}
-	if !c.admitsBlocks(size, missCount) {
-		if c.admitsBlocks(size, missCount+1) {
+	if !c.admitsBlocks(size, misses) {
+		if c.admitsBlocks(size, blockMisses{misses.totalCount + 1, misses.periodCount + 1}) {
 			// The next lookup then does not wait for the disk. Its read reports any error.
 			_ = missed.segment.file.Prefetch(missed.offset, size)
 		}

@@ -178,3 +178,18 @@ func TestCacheYieldsLentBytesAndBoundsItsBlocks(t *testing.T) {
 	require.LessOrEqual(t, sumCachedBytes(engine), remainingBytes)
 	require.NoError(t, lookUpCells(store, cells))
 }
+
+func TestOnlyPartitionsWithAShareOfTheMissesAreAdmitted(t *testing.T) {
+	cache := newPartitionCache(Config{CacheBytes: 1 << 30})
+	var popular blockSlot
+	slots, isPopularAdmitted := make([]blockSlot, missPeriodCount/2), false
+	for range 4 * blockAdmissionCount {
+		for index := range slots {
+			require.False(t, cache.admitsBlocks(1, cache.countBlockMiss(&slots[index])))
+			if index%1000 == 0 {
+				isPopularAdmitted = cache.admitsBlocks(1, cache.countBlockMiss(&popular)) || isPopularAdmitted
+			}
+		}
+	}
+	require.True(t, isPopularAdmitted)
+}

@@ -20,8 +20,13 @@ func (s *State) queuePrefetch(key []byte, hash uint64) {
 	if s.mayBeResident(key) {
 		s.table.QueuePrefetch(key)
 	} else {
-		s.queuedLookups = append(s.queuedLookups, storage.HashedKey{Position: keyspace.GetPosition(key), Hash: hash})
+		s.queueLookupPrefetch(key, hash)
 	}
+}
+
+// queueLookupPrefetch is queuePrefetch for a key that the resident rows lack.
+func (s *State) queueLookupPrefetch(key []byte, hash uint64) {
+	s.queuedLookups = append(s.queuedLookups, storage.HashedKey{Position: keyspace.GetPosition(key), Hash: hash})
 }
 
 // prefetchLookups overlaps the cache misses of the queued keys in findResident or visitInMemory.

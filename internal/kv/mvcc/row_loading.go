@@ -23,6 +23,9 @@ func (e *Evaluator) Prefetch(commands []*kv.Command, hashes *[GroupSize]uint64) 
 		rows[i], _ = e.rows.findCandidate(hashes[i], uint32(hashes[i]))
 		if rows[i] == nil && mayReadRow(command) && e.state.keys.Contains(keyspace.GetPosition(command.Key)) {
 			e.state.queuePrefetch(command.Key, hashes[i])
+			if expectsAbsentKey(command) && e.state.mayBeResident(command.Key) {
+				e.state.queueLookupPrefetch(command.Key, hashes[i])
+			}
 		}
 	}
 	for _, row := range rows[:len(commands)] {
@@ -70,6 +73,10 @@ func (e *Evaluator) readsRow(row *Row, command *kv.Command) bool {
 // mayReadRow is readsRow for a row without locks.
 func mayReadRow(command *kv.Command) bool {
 	return !command.Op.IsSecondary() && !command.Op.IsRead() && command.Op != kv.OpCloseAttempt && command.Kind != kv.InsertDependent
+}
+
+func expectsAbsentKey(command *kv.Command) bool {
+	return command.Op == kv.OpRestore || command.Kind == kv.Insert || command.Kind == kv.CreateCounter
 }
 
 // needsOnlyLatest reports whether command is a secondary's prewrite or check whose attempt has no decision
