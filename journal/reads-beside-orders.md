@@ -61,8 +61,9 @@ Twice the timeout was too long at a round trip of 50 ms: holds of 1 s expired ov
 settlement (34 for a healthy classic lock, about 55 for an orphan), one more round (6) and the trip back (4).
 A fixed distance for overtaking would recover a third of the attempts when lifetimes spread widely (calculated), so the distance is the 99th percentile of the healthy ones.
 
-What would shorten it, all calculated: answering from the leader's view once a blocker's commit has been evaluated saves the last round, but is an exception to S5 that must exclude withdrawals
-and primaries. A read also need not wait for a classic lock that had not been acknowledged when it arrived (S1). With those and hints from gateways and recoveries, an orphan's chain is about 3.3 rounds instead of 5.5.
+What would shorten it, by calculation: answering from the leader's view once a blocker's commit has been evaluated saves the last round, but is an exception to S5 that must exclude withdrawals
+and primaries. With that and hints from gateways and recoveries, an orphan's chain is about 3.3 rounds instead of 5.5.
+We also tried letting a read pass the classic locks that had not been acknowledged when it arrived, which S1 allows. It gave 53 / 88 to 94 ms against 51 to 58 / 88 to 93, and was not kept.
 
 Real processes with a round trip of 5 ms, at 4,000 attempts/s on four cores of a loaded machine, one run each:
 
@@ -79,6 +80,7 @@ has already seen. That alone took the list from 85 to 44 ms.
 
 A page sorted every buffered cell of its window. It now drops a counter's overridden cells first, widens a window that yields few, and keeps a bounded number of one position.
 A change costs a scan 0.36 µs with its decoding (`BenchmarkScanOfChanges`), so the sort stayed: a resume token needs it. Listing 5,000 items during a sale fell from 3 s to 0.67 s, at a round trip of 10 ms.
+Three consumers that resumed 12 s behind at 25,000 orders/s were 0.2 s behind at their next report. A change costs the gateway about 0.85 µs, so one stream should carry over a million a second (calculated).
 A page of a shopper with 300,000 buffered holds still reads each of their keys once.
 
 ## Expiry
