@@ -17,6 +17,8 @@ const (
 	contestedLaneKeys = 8 * laneQuantum
 	// PollInterval is the longest time between calls of Poll while anything is queued.
 	PollInterval = 10 * time.Millisecond
+	// sweepInterval is how often Poll examines the queues whose windows have not changed. A sale may have hundreds.
+	sweepInterval = PollInterval / 2
 )
 
 // GetQueueTimeout returns how much of a transaction's timeout it may spend queued
@@ -72,6 +74,8 @@ type queueID struct {
 type queue struct {
 	queueID
 	entries fairQueue[entry]
+	// polledChangeCount is the window's changeCount at the last poll.
+	polledChangeCount uint32
 }
 
 type entry struct {
@@ -159,11 +163,15 @@ func (id queueID) refuse(now time.Duration, refused entry, state State) {
 
 // Poll starts or refuses queued transactions. Call it after windows were released.
 func (a *Admission) Poll(now time.Duration) {
-	isSweepDue := now-a.sweptAt >= PollInterval
+	isSweepDue := now-a.sweptAt >= sweepInterval
 	if isSweepDue {
 		a.sweptAt = now
 	}
 	for _, polled := range a.queues {
+		if !isSweepDue && polled.polledChangeCount == polled.window.changeCount {
+			continue
+		}
+		polled.polledChangeCount = polled.window.changeCount
 		// The lanes of a closed window do not take turns, but their entries time out.
 		if a.pollQueue(now, polled); isSweepDue && polled.entries.lanes.count > 1 {
 			for count := polled.entries.lanes.count; count > 0 && polled.entries.count > 0; count-- {

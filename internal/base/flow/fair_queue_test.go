@@ -85,6 +85,33 @@ func TestEveryLaneOfAClosedWindowTimesOut(t *testing.T) {
 	require.Equal(t, []int{1, 1}, []int{first.refusedCount, second.refusedCount})
 }
 
+// examinedLoad counts how often its queue asks whether it has failed.
+type examinedLoad struct {
+	callerLoad
+	examinationCount int
+}
+
+func (l *examinedLoad) HasFailed() bool {
+	l.examinationCount++
+	return false
+}
+
+func TestQueueIsExaminedOnlyAfterAReleaseOrAnInterval(t *testing.T) {
+	var now time.Duration
+	admission, window := Admission{Timeout: TransactionTimeout}, &Window{Floor: 1}
+	window.Acquire()
+	load := &examinedLoad{callerLoad: callerLoad{window: window, now: &now}}
+	admission.Submit(now, load, 1, PriorityHigh)
+	for range 1000 {
+		now += sweepInterval / 100
+		admission.Poll(now)
+	}
+	require.Equal(t, 10, load.examinationCount)
+	window.Release(now, true)
+	admission.Poll(now)
+	require.Equal(t, 1, load.startedCount)
+}
+
 func TestOverloadedInboxServesALightCallerNext(t *testing.T) {
 	var flood, light Caller
 	inbox := Inbox{Shares: new(InboxShares)}

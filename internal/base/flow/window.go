@@ -87,6 +87,8 @@ type Window struct {
 	// overloadingCallers are those whose queues have timed out or overflowed since isOverloaded was set.
 	overloadingCallers map[*Caller]struct{}
 	openCount          int
+	// changeCount counts the calls that may have opened the window.
+	changeCount uint32
 	// answeredCount decays exponentially, with Horizon as its time constant.
 	answeredCount int
 	nextDecayAt   time.Duration
@@ -112,6 +114,7 @@ func (w *Window) ReleaseUnits(now time.Duration, count int, isAnswered bool) {
 		w.answeredCount += count
 	}
 	w.openCount -= count
+	w.changeCount++
 	w.isOverloaded = w.isOverloaded && w.openCount > limit/2
 }
 
@@ -145,7 +148,12 @@ func (w *Window) RecordLatency(now, latency time.Duration) {
 func (w *Window) Suspect(now time.Duration) { w.isSuspect, w.suspectedAt = true, now }
 
 // ClearSuspicion records that the resource has answered.
-func (w *Window) ClearSuspicion() { w.isSuspect = false }
+func (w *Window) ClearSuspicion() {
+	if w.isSuspect {
+		w.isSuspect = false
+		w.changeCount++
+	}
+}
 
 // IsSuspect reports whether Suspect was called since ClearSuspicion.
 func (w *Window) IsSuspect() bool { return w.isSuspect }

@@ -42,16 +42,17 @@ func (r *run) repeatCachedReads() {
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
 	r.background.Go(func() { c.advanceBaselines(ctx) })
-	sendScheduled, readerRate := c.sendUnaryCalls, float64(unaryReaderRate)
+	rate := float64(r.Spec.CachedReadRate) / float64(r.WorkerCount)
+	sendScheduled, readerCount := c.sendUnaryCalls, int64(r.countConnections(rate/unaryReaderRate))
 	switch {
 	case r.callClient != nil:
 		r.repeatOperation(operation{name: c.log.name, batchSize: 1, send: sendEach(c.readThroughClient)}, r.Spec.CachedReadRate)
 		return
 	case r.Spec.BatchStockReads && r.Interface == InterfaceStream:
-		sendScheduled, readerRate = c.sendBatches, batchReaderRate
+		// Batches rotate over the gateways, so these readers need not be a multiple of them.
+		sendScheduled, readerCount = c.sendBatches, int64(math.Ceil(rate/batchReaderRate))
 	}
 	var readers sync.WaitGroup
-	readerCount := int64(r.countConnections(float64(r.Spec.CachedReadRate) / float64(r.WorkerCount) / readerRate))
 	for number := range readerCount {
 		readers.Go(func() {
 			sendScheduled(callSchedule{rate: r.Spec.CachedReadRate, first: number, step: readerCount, minInterval: sendInterval})

@@ -71,7 +71,7 @@ func (q *paymentQueue) take(tick int64) (orders [settlementNone][]committedOrder
 // sendPayments sends each payment once it is due, until the queue is closed and empty.
 func (r *run) sendPayments() {
 	batchSize := 1
-	if r.Interface == InterfaceStream || r.Interface == InterfaceBatch || r.callClient != nil {
+	if r.Interface == InterfaceStream || r.callClient != nil {
 		batchSize = maxCallsPerBatch
 	}
 	var callers [settlementNone]*caller

@@ -41,7 +41,9 @@ func (r *run) readItems(ctx context.Context, gateway *gatewaypool.Gateway, calls
 		calls[0].err = fmt.Errorf("a read of %v returned {%v}, expected each item at snapshot_ts %d or later", request.ItemIds, response, floorTS)
 		return
 	}
-	slices.SortFunc(response.Items, func(a, b *jorvikv1.Item) int { return r.parseItemID(a.ItemId) - r.parseItemID(b.ItemId) })
+	if !slices.EqualFunc(response.Items, request.ItemIds, func(item *jorvikv1.Item, itemID string) bool { return item.ItemId == itemID }) {
+		slices.SortFunc(response.Items, func(a, b *jorvikv1.Item) int { return r.parseItemID(a.ItemId) - r.parseItemID(b.ItemId) })
+	}
 	for index, item := range response.Items {
 		if err := r.ledger.checkStock(&baselines[index], item); err != nil {
 			calls[index].err = fmt.Errorf("at snapshot_ts %d, %w", response.SnapshotTs, err)
