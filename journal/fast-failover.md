@@ -15,7 +15,8 @@ cluster, also where hosts steal CPU in bursts of tens of milliseconds.
 | **Busy followers count 50 ms intervals without any message** | Chosen. From the first they ask for a heartbeat, and after five they forget the leader. |
 
 Five intervals exceed one retransmission by TCP, 200 ms. They are counted and not timed, so a follower's own pause makes no leader overdue. One follower's mistake costs nothing,
-since the other ignores its pre-vote. A leader that can send but not receive is not silent, and still takes a second.
+since the other ignores its pre-vote. A leader that can send but not receive is not silent, so it counts the same intervals for its followers, and steps down without a quorum.
+That costs an election if a majority of its followers stalls for 300 ms at once, during which it could not commit anyway.
 
 ## Split votes
 
@@ -25,9 +26,48 @@ their turns of 20 ms. Both then won a pre-vote, split the real vote, and waited 
 A shorter wait after a vote would depose candidates on slow disks. Instead a voter supports one pre-candidate for 40 ms, and of two that hear each other one yields.
 A split pre-vote is retried after 20 to 40 ms, and costs no term. It only drops messages, so it cannot affect safety.
 
+## Measurements
+
+Six servers, a gateway and `bench` shared four vCPUs of a machine that other work overloaded. The figures are the slowest order of each run, in ms, with `bench/run.sh --fault`.
+No run refused an order or gave a wrong answer.
+
+| Load | Data on | Paused leader | Paused oracle | Killed leader | Killed oracle | Seconds without a fault |
+|---|---|---|---|---|---|---|
+| `zipf` at 10,000/s, before | the shared disk | 1,057 | | 184 | | 35 to 68 |
+| `zipf` at 10,000/s, without the rule for pre-votes | the shared disk | 557, 582 | 549, 606 | | 367, 196 | about 65 |
+| `zipf` at 10,000/s | `tmpfs` | 401 | 447, 365 | 103 | 131 | |
+| The whole sale at 4,000/s, with short holds | `tmpfs` | 473, 485 | 533, 461 | 157, 117 | 170, 320 | 33 to 186 |
+| The same | the shared disk | 590 | 709 | 414 | 397 | 86 to 352 |
+
+The simulation, whose CPUs and disks have no queue, takes 280 to 340 ms for a pause. So the limits are met where the cluster has capacity to spare, and missed on this machine's shared
+disk. We attribute the rest to the backlog and its retries, but did not trace it. Full nodes and separate machines were not measured.
+
+## Two limits that remain
+
+**A shard that loses its majority in mid-commit keeps other shards' keys locked.** No rule can release them safely while one shard's log decides an attempt.
+
+Let attempt T hold locks on its primary's shard P and on a healthy shard H, and let its coordinator have sent the commit to P. Then P falls silent. Take two executions:
+
+1. A majority of P stored the commit. `GetOrder` through another gateway reported the order, and then P failed, before its reply to the coordinator left.
+2. The commit was lost. A `ResolveOrder` through another gateway rolled T back at P and answered "aborted", and then P failed.
+
+The coordinator and every shard but P receive the same messages in both, so they act alike, however long they wait. To commit H's key contradicts the answer in 2, and to roll it
+back the answer in 1. To serve a fresh read or sell the locked units is to choose one of those. So H must wait for P, or for the gateway that heard the answer, which may have failed too.
+
+The proof needs only that P alone may decide and report T. To remove that, every decision and every lookup would have to reach a quorum of T's shards first, which is consensus among
+shards. It costs each classic commit and lookup a round, and P's keys would still wait. [The bug's report](bugs/bug-order-shard-outage-locks-other-shards.md) has a modelled rule for fast orders alone.
+
+**A zone's failure during a move** is open. It can be fixed, but not by single-voter changes ([the bug's report](bugs/bug-zone-outage-during-move.md)). To move C to D in one zone, the joint configuration
+of {A, B, C} and {A, B, D} has the quorums of four voters plus {A, B}, so any zone may fail. That needs:
+
+- a descriptor that marks the incoming and the outgoing voter, in its stored, directory and API forms;
+- `Descriptor.HasQuorum` as both majorities, and a review of its callers in `recovery`, since a commit may then rest on two disks of four;
+- a demotion that first leaves the joint configuration, because Raft allows no other change in it;
+- those states in `test/recoverymodel`, before any code.
+
 ## Changed tests
 
 | Test | Change |
 |---|---|
-| `WritesResumeAfterLeaderFailure` | 400 ms instead of 1,200 for a silent leader. The load runs for at least 300 ms first, so that the followers are busy. |
+| `WritesResumeAfterLeaderFailure` | 400 ms instead of 1,200 for a silent leader, and 500 for one that cannot receive. The load runs for at least 300 ms first, so that the followers are busy. |
 | `StoreWithoutARegistrationReplacesItsPredecessor` | It waits until the leader has heard the restarted process. It could add a learner that named the dead one, which placement would replace. Before any change it failed on 35 of 40 other seeds. |

@@ -35,6 +35,23 @@ Three more parts cover what that subtraction cannot see:
 
 The oracle has no lower threshold than other leaders. Its server handles three times the packets, whose kernel time is not the process's, so it would chase its own load.
 
+## Measurements
+
+Three servers had one vCPU each (`GOMAXPROCS=1`), and a gateway and `bench` the fourth, with `zipf` at 10,000/s and the data on `tmpfs`. After 5 s a real-time process took CPU
+from the oracle's leader in random bursts. Each figure is one run, on a machine that other work overloaded. Before the fault p99 was 11 to 14 ms.
+
+| Fault | Degraded after: before; now | p99 from 5 s into the fault: before; now |
+|---|---|---|
+| Half of the CPU, in bursts of 10 ms on average | 4.0; 2.1 s | 27; 22 ms |
+| Three ordinary processes that spin | 8.5; 2.9 s | 71; 28 ms |
+| Half, in bursts of 30 ms, while the other two servers lose 15% | 2.9; 1.7 s | 37; 36 ms |
+
+That misses the goal of 1.25 times the healthy p99. With three servers, the other two take all leaderships and every commit needs both.
+On the shared disk the former detector was as quick, at 1.0 to 1.8 s, so these runs do not reproduce its failure on 90 machines.
+
+No leadership moved, before or now, when all three lost 30%, at 130,000 orders/s against a capacity of about 95,000, or when six servers on four shared vCPUs were offered twice their capacity.
+So they do not reproduce the nine servers' elections either. Only `TestBurstsOfWorkRaiseNoSuspicion` and the other traces in `health` show that difference, and a run on separate machines has yet to confirm it.
+
 ## Gateways
 
 One gateway of 16 had a p99 of 2,834 ms against the median's 116, and the next three 208 to 408. The client compared mean latencies, which hide such a tail,
@@ -47,6 +64,7 @@ It has not run on separate machines.
 ## What failed
 
 - A gateway that had recovered could keep a small share for minutes: one late order of five made an interval late. Timely intervals now earn a credit of up to three late orders.
+- A server was first busy for 3 s after any one full quarter-second. It was then found after 3.5 s in three of four runs, probably because one checkpoint fills a single core for that long.
 - With only the least of three round trips, and a score that needed lateness half of the time, a link with timeouts of TCP was found too late in 5 of 30 simulated seeds.
   One reply at eight times the limit now counts by itself, and the score is the former one.
 
@@ -57,4 +75,4 @@ It has not run on separate machines.
 | `OverloadRaisesSuspicionOnlyOfABrokenLink` | The saturated server reports that it is busy, as a real one does. It must now also keep leading if it is the only busy one. |
 | `SlowServerIsSuspectedAndNotRelayed` | It counts the probes one tick later. The suspicion now arises in the last tick, whose report goes to all servers. |
 | `OnlyAGatewayThatDiffersIsSlow` | Replaced, with the code that it tested, by the tests in `client/gateway_share_test.go`. |
-| `test/mutation` | "saturated servers keep leading" disables the new rule. Six entries are new. |
+| `test/mutation` | "saturated servers keep leading" disables the new rule. Seven entries are new. |

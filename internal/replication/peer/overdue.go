@@ -3,7 +3,7 @@ package peer
 import "github.com/jorvik-market/jorvik/internal/base/keyspace"
 
 // Heartbeats are too rare to find a paused leader within an order's deadline, and more of them would cost
-// an idle cluster CPU. A node with work therefore also checks its leaders once per Config.ContactInterval.
+// an idle cluster CPU. A node with work therefore also checks its peers once per Config.ContactInterval.
 
 const (
 	// From contactCheckCount on, a whole interval has passed without a message, and the peer is asked for one.

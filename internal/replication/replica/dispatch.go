@@ -18,7 +18,7 @@ func (h *Host) receiveMessage(from keyspace.Address, message []byte) {
 		h.receiveHeartbeat(e)
 	default:
 		if e.kind == kindRaft {
-			h.leaderWatch.messageCount.Add(1)
+			h.peerWatch.messageCount.Add(1)
 		}
 		h.dispatchMessage(e, func(r *replica) { r.loop.Post(func() { r.receiveMessage(e) }) })
 	}

@@ -195,7 +195,11 @@ func (r *replica) handleNewProcess(address keyspace.Address) {
 func (r *replica) checkLiveness() {
 	switch leader, isKnown := r.findContact(r.leaderID); {
 	case r.leadership != nil:
-		if !r.hasFollowerQuorum(r.appliedMembership.Descriptor, func(f *follower) bool { return !r.host.peers.GetStatus(f.Replica).IsSilent }) {
+		isHeard := func(f *follower) bool {
+			status := r.host.peers.GetStatus(f.Replica)
+			return !status.IsSilent && !status.IsOverdue
+		}
+		if !r.hasFollowerQuorum(r.appliedMembership.Descriptor, isHeard) {
 			r.stepDown("a quorum of nodes is silent")
 		}
 	case r.leaderID == 0:

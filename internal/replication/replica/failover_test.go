@@ -29,7 +29,7 @@ func TestWritesResumeAfterLeaderFailure(t *testing.T) {
 		}, 400 * time.Millisecond},
 		{"cannot receive", func(c *cluster, n *testNode) {
 			c.PartitionOneWay([]*simenv.Host{c.nodes[1].Host, c.nodes[2].Host}, []*simenv.Host{n.Host})
-		}, 1200 * time.Millisecond},
+		}, 500 * time.Millisecond},
 		{"stalled disk", func(_ *cluster, n *testNode) { n.StallDisk(time.Hour) }, 1400 * time.Millisecond},
 	} {
 		t.Run(test.name, func(t *testing.T) {

@@ -46,7 +46,7 @@ type Host struct {
 	isDraining      atomic.Bool
 	snapshotLimiter snapshot.Limiter
 	supervisor      supervisor
-	leaderWatch     leaderWatch
+	peerWatch       peerWatch
 	scrubber        scrubber
 	unsplit         unsplitRanges
 	commitRecords   commitRecordCache
@@ -222,7 +222,7 @@ func (h *Host) tick() {
 	h.checkApplyBacklog()
 	h.sendHeartbeats()
 	h.detectFailures()
-	h.superviseLeaderWatch()
+	h.supervisePeerWatch()
 	h.fetchCommitRecords()
 	h.superviseGroups()
 	h.superviseRetainedLogs()

@@ -11,41 +11,45 @@ import (
 // The periodic entries of an idle cluster cause fewer.
 const minBusyMessageCount = 8
 
-// leaderWatch checks the nodes that lead this node's groups in every retry interval, from a tick
+// peerWatch checks the nodes of this node's leaders and followers in every retry interval, from a tick
 // with work until FailureTimeout after it. An idle node relies on heartbeats alone.
-type leaderWatch struct {
+type peerWatch struct {
 	// messageCount counts the Raft messages since the last tick. The host loop owns the other fields.
 	messageCount atomic.Int64
 	busyTick     int64
 	isRunning    bool
 }
 
-// superviseLeaderWatch runs on every tick.
-func (h *Host) superviseLeaderWatch() {
-	watch := &h.leaderWatch
+// supervisePeerWatch runs on every tick.
+func (h *Host) supervisePeerWatch() {
+	watch := &h.peerWatch
 	if watch.messageCount.Swap(0) < minBusyMessageCount {
 		return
 	}
 	if watch.busyTick = h.clock.GetTick(); !watch.isRunning {
-		h.checkLeaders()
+		h.checkPeers()
 	}
 }
 
-func (h *Host) checkLeaders() {
-	watch := &h.leaderWatch
+func (h *Host) checkPeers() {
+	watch := &h.peerWatch
 	if watch.isRunning = !h.clock.HasTimedOut(watch.busyTick); !watch.isRunning {
 		return
 	}
 	var addresses []keyspace.Address
 	for _, r := range h.listReplicas() {
-		if leader := r.getPublishedState().leader; leader.ID != 0 && leader.ID != r.id && !slices.Contains(addresses, leader.Address) {
-			addresses = append(addresses, leader.Address)
+		state := r.getPublishedState()
+		for _, member := range state.membership.Replicas {
+			if member.ID != r.id && (member.ID == state.leader.ID || r.id == state.leader.ID) {
+				addresses = append(addresses, member.Address)
+			}
 		}
 	}
-	for _, address := range addresses {
+	slices.Sort(addresses)
+	for _, address := range slices.Compact(addresses) {
 		if h.peers.CheckSilence(address) {
 			h.notifyReplicas((*replica).checkLiveness)
 		}
 	}
-	h.loop.After(h.config.getRetryInterval(), h.checkLeaders)
+	h.loop.After(h.config.getRetryInterval(), h.checkPeers)
 }
