@@ -73,6 +73,14 @@ Real processes with a round trip of 5 ms, at 4,000 attempts/s on four cores of a
 | Without overtaking | 36 / 75 | 96 / 195 | 5 / 76 | 82 / 162 | 148 / 255 | 170 |
 | With it | 31 / 73 | 80 / 186 | 4 / 83 | 71 / 169 | 125 / 226 | 712 |
 
+The whole sale at 12,000 attempts/s with holds of 6 s and 100,000 stale reads/s, on four cores of a loaded machine, alternately. The later build also has that day's
+changes to the write path, and 069a459 saturated the cores, so this does not show the gain of these rules alone.
+
+| Build | Orders | Fresh reads | Stale reads | Lists | Feed |
+|---|---|---|---|---|---|
+| 069a459 | 126 / 589; 87 / 257 | 237 / 708; 165 / 442 | 313 / 1,114; 89 / 634 | 397 / 983; 292 / 647 | 348 / 847; 278 / 585 |
+| With all of this | 19 / 55; 20 / 58 | 35 / 109; 38 / 139 | 4 / 24; 4 / 24 | 39 / 96; 41 / 101 | 78 / 153; 84 / 185 |
+
 ## Lists and scans
 
 A shopper's list asked the oracle four times: twice for a tagged snapshot, and once each for its scan and its read. A given snapshot now needs only some later timestamp that the gateway
