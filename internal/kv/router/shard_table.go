@@ -126,3 +126,12 @@ func (t *shardTable) indexRoutes() {
 		t.firstIndexes[bucket] = int32(index)
 	}
 }
+
+// FindRoute returns the shard that holds position, with the leader that its commands go to. It is zero if none is known.
+func (r *Router) FindRoute(position keyspace.Position) keyspace.Route {
+	target := r.findShard(position)
+	if target == nil {
+		return keyspace.Route{}
+	}
+	return keyspace.Route{Descriptor: target.route.Descriptor, Leader: target.leader}
+}

@@ -49,7 +49,8 @@ func (w *worker) hasRoom() bool { return w.inbox.GetState() == flow.StateOpen }
 // enqueue is safe for concurrent use.
 func (w *worker) enqueue(transactions []transaction, keyCount int) {
 	w.openCount.Add(int64(len(transactions)))
-	w.pushToInbox(transactions[0].caller, keyCount, func() { w.submit(transactions) })
+	enqueuedAt := w.config.Runtime.Now()
+	w.pushToInbox(transactions[0].caller, keyCount, func() { w.submit(transactions, enqueuedAt) })
 }
 
 // pushToInbox runs start once the loop has time for new work. It is safe for concurrent use.
@@ -68,7 +69,7 @@ func (w *worker) runInboxTurn() {
 	}
 }
 
-func (w *worker) submit(transactions []transaction) {
+func (w *worker) submit(transactions []transaction, enqueuedAt time.Duration) {
 	const distance = 4
 	for i := range min(len(transactions), 2*distance) {
 		prefetch.Object(&transactions[i])
@@ -78,16 +79,17 @@ func (w *worker) submit(transactions []transaction) {
 		if i+distance < len(transactions) {
 			transactions[i+distance].prefetchBodies()
 		}
-		w.admit(&transactions[i])
+		w.admit(&transactions[i], enqueuedAt)
 	}
 }
 
-func (w *worker) admit(t *transaction) {
+func (w *worker) admit(t *transaction, enqueuedAt time.Duration) {
 	priority := flow.PriorityHigh
 	if t.Class.isBulk() {
 		priority = flow.PriorityLow
 	}
-	t.worker, t.submittedAt = w, w.now
+	t.worker, t.submittedAt, t.timedUntil = w, w.now, getStageTick(min(enqueuedAt, w.now))
+	t.timeStage(StageInbox, noKey)
 	w.queues.Submit(w.now, t, len(t.keys), priority)
 }
 
@@ -153,22 +155,23 @@ func (w *worker) admitQueued() {
 // of a gate end the waits of a key's orders, so they do not queue behind those.
 func (t *transaction) FindClosedWindow(priority flow.Priority) (closed *flow.Window) {
 	w := t.worker
-	examineWindow := func(window *flow.Window) {
+	examineWindow := func(window *flow.Window, index int) {
 		if state := window.GetState(w.now, priority); state == flow.StateOverloaded || state != flow.StateOpen && closed == nil {
 			closed = window
+			t.stageTimes.setKey(StageAdmission, index)
 		}
 	}
 	t.keyWindow = nil
 	if t.HasFailed() {
-		examineWindow(w.router.GetShardWindow(t.keys[0].position)) // Only the fence remains.
+		examineWindow(w.router.GetShardWindow(t.keys[0].position), 0) // Only the fence remains.
 		return closed
 	}
 	for i := range t.keys {
 		if window := t.findKeyWindow(i); window != nil && !new(t.getMutation(i)).IsIncrement() && t.keys[i].kind != kv.SetGate {
 			t.keyWindow = window
-			examineWindow(window)
+			examineWindow(window, i)
 		}
-		examineWindow(w.router.GetShardWindow(t.keys[i].position))
+		examineWindow(w.router.GetShardWindow(t.keys[i].position), i)
 	}
 	if closed != nil && closed.IsSuspect() {
 		pathStalled.Record()
@@ -198,6 +201,7 @@ func (t *transaction) HasFailed() bool { return t.findSharedFailure() != noKey }
 func (t *transaction) Start() {
 	w := t.worker
 	w.activeCount++
+	t.timeStage(StageAdmission, noKey)
 	w.starts.Add(w.now, 1)
 	if t.keyWindow != nil {
 		t.keyWindow.Acquire()
@@ -240,7 +244,9 @@ func (t *transaction) Refuse(state flow.State) {
 	if state == flow.StateStalled {
 		err = errUnreachable
 	}
-	t.worker.queueResult(t.Handler, Result{Err: err})
+	result := Result{Err: err}
+	t.reportIfSlow(StageAdmission, noKey, &result)
+	t.worker.queueResult(t.Handler, result)
 }
 
 // getWaitDeadline returns the deadline of an OpPrewriteFirst. Until that is granted

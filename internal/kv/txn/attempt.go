@@ -25,7 +25,9 @@ type transaction struct {
 	hasScarceKey bool
 	// stockKeyCount counts the MayExhaust mutations.
 	stockKeyCount int32
-	first         attempt
+	// timedUntil is the end of the time that stageTimes covers.
+	timedUntil stageTick
+	first      attempt
 	mutations
 	options
 	submittedAt time.Duration
@@ -38,6 +40,7 @@ type transaction struct {
 	spentKeyWait time.Duration
 	fence        []byte
 	caller       *flow.Caller
+	stageTimes   stageTimes
 }
 
 // options holds the fields of a Transaction apart from its mutations.
@@ -74,6 +77,7 @@ func (t *transaction) finish(result Result) {
 		t.isFinished = true
 		result.IsOwnFence = result.Status == kv.StatusFenced && t.fence != nil && bytes.Equal(result.Value, t.fence)
 		t.worker.recordFinish(t, result)
+		t.reportIfSlow(StageCommit, 0, &result)
 		t.worker.queueResult(t.Handler, result)
 	}
 }
@@ -190,6 +194,7 @@ func (a *attempt) takeStartTS() {
 }
 
 func (a *attempt) handleStartTS(startTS keyspace.Timestamp) {
+	a.timeState()
 	a.startTS, a.startedAt = startTS, a.worker.now
 	a.releaseReservations()
 	if a.priority == 0 {

@@ -100,6 +100,9 @@ func (a *attempt) PrefetchFailure(depth int) {
 // attempt moves on, so its reply belongs to the current state.
 func (a *attempt) HandleReply(tag int, reply *kv.Reply) {
 	op := kv.Op(tag)
+	if a.hasUntimedWait() {
+		a.timeReply(op, tag>>opBits, reply)
+	}
 	if reply.Status != kv.StatusOK && op.HasMutation() {
 		// Also a check that another failure has overtaken shows that failing transactions continue.
 		a.worker.scarceKeys.recordReply(&a.mutations, tag>>opBits, reply.Status, a.worker.now)

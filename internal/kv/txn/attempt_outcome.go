@@ -53,6 +53,7 @@ func (a *attempt) commitPrimary(commitTS keyspace.Timestamp) {
 
 // askPrimary stops the open prewrites, and leaves the outcome to the primary.
 func (a *attempt) askPrimary(op kv.Op, deadline time.Duration) {
+	a.timeState()
 	a.state = stateDeciding
 	for i := 0; i < len(a.states) && a.missingLocks > 0; i++ {
 		if !a.states[i].mayBeLocked() && a.releaseKey(i) {
@@ -145,6 +146,7 @@ func (a *attempt) getNextRetryCount() uint8 {
 // abort ends the transaction. The primary's commit was not sent, or was refused (S3). For
 // a fast attempt, result must not deny a commit that a recovery may make.
 func (a *attempt) abort(result Result) {
+	a.timeState()
 	if a.isFast() {
 		a.askPrimary(kv.OpAbort, a.worker.getDeadline())
 	} else {

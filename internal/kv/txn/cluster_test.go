@@ -44,6 +44,7 @@ type cluster struct {
 	lossTS      keyspace.Timestamp
 	oracleDelay time.Duration
 	coordinator *txn.Coordinator
+	slowLog     slowLog
 }
 
 func newCluster(t *testing.T, config simenv.Config) *cluster {
@@ -72,6 +73,7 @@ func newCluster(t *testing.T, config simenv.Config) *cluster {
 func (c *cluster) newCoordinator(process *simenv.Process, abandonRate float64) *txn.Coordinator {
 	return txn.NewCoordinator(txn.Config{
 		Runtime: process, Network: process, Directory: c, Oracle: c, LoopCount: 2, AbandonRate: abandonRate,
+		SlowLog: &c.slowLog, SlowThreshold: txn.MinSlowThreshold,
 		GetLossTimestamp: func(done func(keyspace.Timestamp, error)) { done(c.lossTS, nil) },
 		FastLayout: txn.FastLayout{
 			PrimaryTable: primaryTable, ListSecondaryKeys: listSecondaryKeys, GetCommitDeadline: getCommitDeadline,

@@ -45,6 +45,9 @@ type Config struct {
 	// random step without cleaning up. It is zero except in fault tests, because
 	// each such transaction ends with ErrUnavailable (journal/gateway.md).
 	AbandonRate float64
+	// SlowLog is offered each transaction that takes SlowThreshold or longer, unless that is zero.
+	SlowLog       SlowLog
+	SlowThreshold time.Duration
 	// Timeout is how long a call may take before it ends with ErrUnavailable.
 	Timeout time.Duration
 }

@@ -61,7 +61,7 @@ func (g *lookupGroup) Submit(transactions []Transaction) {
 		if g.followUps.isFull() {
 			g.followUps.transactions = make([]transaction, 0, min(g.openCount, maxFollowUpSlabSize))
 		}
-		g.worker.admit(g.followUps.add(&transactions[i]))
+		g.worker.admit(g.followUps.add(&transactions[i]), g.worker.now)
 	}
 }
 

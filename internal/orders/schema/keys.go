@@ -31,6 +31,16 @@ var Tables = []Table{
 	{TableAdjustment, "adjustment"},
 }
 
+// GetTableName returns an empty string for a table that Tables lacks.
+func GetTableName(id keyspace.Table) string {
+	for _, table := range Tables {
+		if table.ID == id {
+			return table.Name
+		}
+	}
+	return ""
+}
+
 // KeyTag follows the identifier in the secondary keys of an item or a shopper.
 // Tags are control characters, which no identifier contains, so the keys of one
 // identifier are adjacent and sort in this order.

@@ -4,6 +4,8 @@ import (
 	"strings"
 
 	"github.com/google/uuid"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 )
 
 // An order ID is stored in three rows and logged in five locks, so a UUID in
@@ -43,6 +45,9 @@ func appendOrderID(buffer []byte, orderID string) []byte {
 	}
 	return append(append(buffer, packedMarker), packed[:]...)
 }
+
+// GetOrderID returns the order ID in a key of TableOrder.
+func GetOrderID(key []byte) string { return decodeOrderID(key[keyspace.PrefixSize:]) }
 
 // decodeOrderID reverses appendOrderID.
 func decodeOrderID(stored []byte) string {

@@ -49,6 +49,8 @@ type resultSlot struct {
 	// reservedSize excludes an error's message, which is added last if it fits.
 	reservedSize int32
 	isAdmitted   bool
+	// hasSucceeded spares CountCodes the cache miss of reading result.
+	hasSucceeded bool
 }
 
 // resultBuffer is the memory of one BatchResult at a time.
@@ -141,7 +143,7 @@ func (r *BatchReply) admitChange(index int, result *transitionResult, held *jorv
 
 func (r *BatchReply) setResult(index int, result *transitionResult) {
 	slot := &r.slots[index]
-	if slot.result = result; result.changeTS != 0 && !result.isCapturedLate {
+	if slot.result, slot.hasSucceeded = result, result.err == nil; result.changeTS != 0 && !result.isCapturedLate {
 		return // admitChange has reserved it.
 	}
 	buffer := resultBuffers.Get().(*resultBuffer)
@@ -149,7 +151,7 @@ func (r *BatchReply) setResult(index int, result *transitionResult) {
 	if r.reserveSize(slot, r.buildResult(buffer, index)) {
 		return
 	}
-	if slot.result = (&transitionResult{err: errReplyFull}); slot.isAdmitted {
+	if slot.result, slot.hasSucceeded = (&transitionResult{err: errReplyFull}), false; slot.isAdmitted {
 		slot.result.err = errResultOmitted
 	}
 	r.reserveSize(slot, r.buildResult(buffer, index))
@@ -171,6 +173,19 @@ func (r *BatchReply) visitResults(getBuffer func() *resultBuffer, visit func(*jo
 		}
 		visit(message)
 	}
+}
+
+// CountCodes calls add with the code of each failed order, and once with the number of the others.
+func (r *BatchReply) CountCodes(add func(code codes.Code, orderCount int)) {
+	succeededCount := 0
+	for _, slot := range r.slots {
+		if slot.hasSucceeded {
+			succeededCount++
+		} else {
+			add(status.Code(slot.result.err), 1)
+		}
+	}
+	add(codes.OK, succeededCount)
 }
 
 // ListResults returns the results in the order of the request. Either it or EncodeResults may be called, once.

@@ -65,7 +65,9 @@ type Config struct {
 	// default, keeps them: an end costs a handshake, and a stream's client must obey the drain notice.
 	// Set it behind a load balancer (journal/degraded-servers.md).
 	MaxConnectionAge time.Duration
-	Logger           *slog.Logger
+	// SlowOrderThreshold is the duration from which orders are sampled for the log. Zero logs none.
+	SlowOrderThreshold time.Duration
+	Logger             *slog.Logger
 }
 
 // Gateway is a running gateway.
@@ -84,6 +86,7 @@ type Gateway struct {
 	orderStreams *grpcapi.OrderStreams
 	httpServer   *httpapi.Server
 	traffic      *traffic.Recorder
+	slowOrders   traffic.SlowOrderLog
 
 	phase phaseGuard
 	// reachedAt is the time of the last successful probe of the cluster.
@@ -127,6 +130,7 @@ func Start(config Config) *Gateway {
 		LoopCount: 1 + (runtime.GOMAXPROCS(0)-1)/coresPerCoordinatorLoop, RestsIdleLoops: true,
 		AbandonRate:          config.AbandonRate,
 		IsFastCommitDisabled: config.IsFastCommitDisabled,
+		SlowLog:              &g.slowOrders, SlowThreshold: config.SlowOrderThreshold,
 	})
 	g.orders = order.NewService(order.Config{Runtime: system, Coordinator: g.coordinator, Metadata: g.metadata})
 	g.phase.orders = g.orders
@@ -176,6 +180,7 @@ func (g *Gateway) runPeriodicTasks() {
 			g.grpcServer.SetReady(g.CheckReady() == nil)
 		case now := <-sampleTicks:
 			g.traffic.CloseSample(now)
+			g.slowOrders.Flush(g.config.Logger, g.budget.GetTokenName)
 		case <-g.policy.Draining.Done():
 			g.grpcServer.SetReady(false)
 			return
@@ -204,6 +209,7 @@ func (g *Gateway) Close() error {
 
 	g.orders.Close()
 	g.coordinator.Close()
+	g.slowOrders.Flush(g.config.Logger, g.budget.GetTokenName)
 	g.oracle.Close()
 	g.metadata.Close()
 	g.monitor.Close()

@@ -35,7 +35,7 @@ func (g *Gateway) placeAuthorizedOrder(ctx context.Context, request *jorvikv1.Pl
 		receivedAt := time.Now()
 		g.placeOrders(ctx, []*jorvikv1.PlaceOrderRequest{request}, func(_ int, outcome order.Outcome, err error) {
 			tally := g.traffic.BeginTally()
-			g.recordAnswer(&tally, request, traffic.ClassifyResult(outcome.Status, err), receivedAt)
+			g.recordAnswer(&tally, request, traffic.ClassifyResult(&outcome, err), receivedAt)
 			if tally.Commit(); err != nil {
 				done(nil, err)
 				return
@@ -84,7 +84,7 @@ func (g *Gateway) placeBatch(ctx context.Context, requests []*jorvikv1.PlaceOrde
 		}
 		tally := g.traffic.BeginTally()
 		for index := range answers {
-			g.recordAnswer(&tally, requests[index], traffic.ClassifyResult(answers[index].outcome.Status, answers[index].err), receivedAt)
+			g.recordAnswer(&tally, requests[index], traffic.ClassifyResult(&answers[index].outcome, answers[index].err), receivedAt)
 		}
 		tally.Commit()
 		done(&answers, nil)

@@ -11,6 +11,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/network/security"
 	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/serving/gateway/traffic"
 )
 
 // The Unsafe embeddings make a new RPC without a method here a compile error.
@@ -38,11 +39,11 @@ func (s orderServer) ResolveOrder(ctx context.Context, request *jorvikv1.Resolve
 }
 
 func (s orderServer) CaptureOrder(ctx context.Context, request *jorvikv1.CaptureOrderRequest) (*jorvikv1.CaptureOrderResponse, error) {
-	return invokeWrite(ctx, s.Gateway, security.RoleOrder, s.orders.CaptureOrder, request)
+	return invokeTransition(ctx, s.Gateway, traffic.Captures, s.orders.CaptureOrder, request)
 }
 
 func (s orderServer) CancelOrder(ctx context.Context, request *jorvikv1.CancelOrderRequest) (*jorvikv1.CancelOrderResponse, error) {
-	return invokeWrite(ctx, s.Gateway, security.RoleOrder, s.orders.CancelOrder, request)
+	return invokeTransition(ctx, s.Gateway, traffic.Cancellations, s.orders.CancelOrder, request)
 }
 
 // getBatches limits the replies of gRPC calls. HTTP clients accept any size.
@@ -64,7 +65,7 @@ func buildBatchResults(ctx context.Context, reply *order.BatchReply, response pr
 }
 
 func (s orderServer) BatchCaptureOrders(ctx context.Context, request *jorvikv1.BatchCaptureOrdersRequest) (*jorvikv1.BatchCaptureOrdersResponse, error) {
-	reply, err := invokeWrite(ctx, s.Gateway, security.RoleOrder, s.getBatches(ctx).CaptureOrders, request)
+	reply, err := invokeTransitionBatch(ctx, s.Gateway, traffic.Captures, s.getBatches(ctx).CaptureOrders, request)
 	if err != nil {
 		return nil, err
 	}
@@ -74,7 +75,7 @@ func (s orderServer) BatchCaptureOrders(ctx context.Context, request *jorvikv1.B
 }
 
 func (s orderServer) BatchCancelOrders(ctx context.Context, request *jorvikv1.BatchCancelOrdersRequest) (*jorvikv1.BatchCancelOrdersResponse, error) {
-	reply, err := invokeWrite(ctx, s.Gateway, security.RoleOrder, s.getBatches(ctx).CancelOrders, request)
+	reply, err := invokeTransitionBatch(ctx, s.Gateway, traffic.Cancellations, s.getBatches(ctx).CancelOrders, request)
 	if err != nil {
 		return nil, err
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/serving/clusterpin"
 	"github.com/jorvik-market/jorvik/internal/serving/gateway/admission"
 	"github.com/jorvik-market/jorvik/internal/serving/gateway/budget"
+	"github.com/jorvik-market/jorvik/internal/serving/gateway/traffic"
 )
 
 const overloadedWatchDelay = 200 * time.Millisecond
@@ -34,6 +35,8 @@ func (g *Gateway) watchOrders(ctx context.Context, request *jorvikv1.WatchOrders
 		return err
 	}
 	defer watch.Close()
+	progress := traffic.OpenFeed(request.AfterTs)
+	defer progress.Close()
 	memory := budget.GetCall(ctx)
 	callCost := memory.FixedCost
 	readNext := func(_ *jorvikv1.WatchOrdersRequest, done func(*jorvikv1.WatchOrdersResponse, error)) {
@@ -60,6 +63,7 @@ func (g *Gateway) watchOrders(ctx context.Context, request *jorvikv1.WatchOrders
 		if err := send(response); err != nil {
 			return err
 		}
+		progress.RecordCursor(cursor)
 		// A revoked token ends its stream.
 		if err := cmp.Or(g.pauseWatch(ctx, watch.GetDelay()), g.policy.AuthorizeContext(ctx, security.RoleRead)); err != nil {
 			return err

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/jorvik-market/jorvik/internal/kv/txn"
 	"github.com/jorvik-market/jorvik/internal/network/security"
 	"github.com/jorvik-market/jorvik/internal/serving/gateway"
 	"github.com/jorvik-market/jorvik/internal/serving/process"
@@ -21,6 +22,7 @@ type gatewayFlags struct {
 	usesFastCommit               bool
 	abandonRate                  float64
 	drainDelay, maxConnectionAge time.Duration
+	slowOrderThreshold           time.Duration
 	process                      process.Options
 	security                     security.Options
 }
@@ -62,6 +64,8 @@ Then it closes its listeners, answers the calls in progress, and exits.`,
 	set.BoolVar(&flags.usesFastCommit, "fast-commit", true, "answer an order once its locks are durable; with false, once its record is")
 	set.DurationVar(&flags.drainDelay, "drain-delay", 5*time.Second, "how long to serve calls after SIGTERM while /readyz and the gRPC health check fail")
 	set.DurationVar(&flags.maxConnectionAge, "max-connection-age", 0, "end older connections gracefully, so that a load balancer spreads them again; 0 keeps them")
+	set.DurationVar(&flags.slowOrderThreshold, "slow-order-threshold", 250*time.Millisecond,
+		"log the slowest orders of each second that take at least this long; 0 logs none")
 	set.Float64Var(&flags.abandonRate, "fault-abandon-rate", 0, "for fault tests: `share` of order attempts that stop mid-protocol, as in a crash")
 	flags.clusterID.addTo(set)
 	flags.process.AddFlags(set, 25)
@@ -79,6 +83,9 @@ func (f *gatewayFlags) loadConfig() (config gateway.Config, err error) {
 	}
 	if config.MaxConnectionAge = f.maxConnectionAge; f.maxConnectionAge != 0 && f.maxConnectionAge < time.Second {
 		return config, newUsageError("--max-connection-age is %v; it must be 0 or at least 1s", f.maxConnectionAge)
+	}
+	if config.SlowOrderThreshold = f.slowOrderThreshold; f.slowOrderThreshold != 0 && f.slowOrderThreshold < txn.MinSlowThreshold {
+		return config, newUsageError("--slow-order-threshold is %v; it must be 0 or at least %v", f.slowOrderThreshold, txn.MinSlowThreshold)
 	}
 	config.IsFastCommitDisabled = !f.usesFastCommit
 	if config.AbandonRate = f.abandonRate; !(0 <= f.abandonRate && f.abandonRate <= 1) {

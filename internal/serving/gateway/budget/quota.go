@@ -70,3 +70,13 @@ func (c *Call) CountCall(method string, code codes.Code) {
 		calls.WithLabelValues(c.Caller.authenticator.GetToken(c.Caller.token).Name, method, code.String()).Inc()
 	}
 }
+
+// GetTokenName returns the name of the token whose order.Quota has share. It is empty without tokens, and for a revoked one.
+func (b *Budget) GetTokenName(share *flow.Caller) string {
+	for _, value := range b.callers.callers.Range {
+		if caller := value.(*Caller); &caller.share == share {
+			return caller.authenticator.GetToken(caller.token).Name
+		}
+	}
+	return ""
+}

@@ -39,7 +39,7 @@ type queuedResult struct {
 func (q *resultQueue) add(batch *orderBatch, index int, orderID string, outcome *order.Outcome, err error) {
 	prefetch.Tail(q.encoded)
 	q.encoded = appendResult(q.encoded, orderID, batch.firstSequence+uint64(index), outcome, err)
-	kind := traffic.ClassifyResult(outcome.Status, err)
+	kind := traffic.ClassifyResult(outcome, err)
 	q.results = append(q.results, queuedResult{batch: batch, end: uint32(len(q.encoded)), index: uint16(index), kind: kind})
 }
 

@@ -37,11 +37,7 @@ func BuildResponse(cluster meta.Status) *jorvikv1.GetStatusResponse {
 	for _, shard := range cluster.Shards {
 		message := &jorvikv1.ShardStatus{Id: uint64(shard.ID), Leader: string(shard.Leader), Range: shard.Range.String(), SizeBytes: shard.SizeBytes}
 		message.Voters, message.Learners = listMembers(shard.Descriptor)
-		for _, table := range schema.Tables {
-			if table.ID == shard.Range.Start.Table() {
-				message.Table = table.Name
-			}
-		}
+		message.Table = schema.GetTableName(shard.Range.Start.Table())
 		response.Shards = append(response.Shards, message)
 	}
 	return response

@@ -26,7 +26,7 @@ const (
 	hotItemCount        = 10
 )
 
-// ResultKind is the label under which an answer is counted.
+// ResultKind is the label under which an answer is counted. From resultKindCount on, it is a rejection and its reason.
 type ResultKind uint8
 
 const (
@@ -39,6 +39,9 @@ const (
 	resultKindCount
 )
 
+// rejectReasonLimit exceeds every jorvikv1.RejectReason.
+const rejectReasonLimit = 16
+
 var resultKindNames = [resultKindCount]string{"committed", "rejected", "aborted", "unknown", "refused", "invalid"}
 
 // latencyBounds are the upper bounds of the latency buckets, in seconds.
@@ -49,6 +52,7 @@ var latencyBounds = [...]float64{
 
 type answerCounts struct {
 	results        [resultKindCount]uint64
+	rejections     [rejectReasonLimit]uint64
 	latencies      [len(latencyBounds) + 1]uint64
 	latencySeconds float64
 }
@@ -105,6 +109,7 @@ type Recorder struct {
 	// The counts are atomic because the coordinator's loops record unary calls, and a
 	// loop that blocks on a mutex is scheduled again after all runnable calls.
 	results            [resultKindCount]atomic.Uint64
+	rejections         [rejectReasonLimit]atomic.Uint64
 	latencies          [len(latencyBounds) + 1]atomic.Uint64
 	latencyNanoseconds atomic.Int64
 	// One order in samplingPeriod, on average, is counted in itemCounts.
@@ -148,6 +153,10 @@ func (r *Recorder) BeginTally() Tally {
 
 // AddAnswer records an answer, and reports whether the caller must pass its request to SampleItems.
 func (t *Tally) AddAnswer(kind ResultKind, receivedAt time.Time) (isSampled bool) {
+	if kind >= resultKindCount {
+		t.counts.rejections[kind-resultKindCount]++
+		kind = resultRejected
+	}
 	t.counts.results[kind]++
 	if kind == resultInvalid {
 		return false
@@ -167,6 +176,7 @@ func (t *Tally) AddAnswer(kind ResultKind, receivedAt time.Time) (isSampled bool
 // Commit adds the answers to the recorder. It must be called once.
 func (t *Tally) Commit() {
 	addAtomically(t.recorder.results[:], t.counts.results[:])
+	addAtomically(t.recorder.rejections[:], t.counts.rejections[:])
 	addAtomically(t.recorder.latencies[:], t.counts.latencies[:])
 	t.recorder.latencyNanoseconds.Add(int64(t.counts.latencySeconds * float64(time.Second)))
 }
@@ -184,6 +194,9 @@ func (r *Recorder) takeCounts() (counts answerCounts) {
 	for kind := range counts.results {
 		counts.results[kind] = r.results[kind].Swap(0)
 	}
+	for reason := range counts.rejections {
+		counts.rejections[reason] = r.rejections[reason].Swap(0)
+	}
 	for bucket := range counts.latencies {
 		counts.latencies[bucket] = r.latencies[bucket].Swap(0)
 	}
@@ -192,15 +205,19 @@ func (r *Recorder) takeCounts() (counts answerCounts) {
 }
 
 // ClassifyResult returns the kind of outcome, or else that of err.
-func ClassifyResult(outcome jorvikv1.OutcomeStatus, err error) ResultKind {
-	switch outcome {
+func ClassifyResult(outcome *schema.Outcome, err error) ResultKind {
+	switch outcome.Status {
 	case jorvikv1.OutcomeStatus_OUTCOME_STATUS_COMMITTED:
 		return resultCommitted
 	case jorvikv1.OutcomeStatus_OUTCOME_STATUS_REJECTED:
-		return resultRejected
+		return resultKindCount + min(ResultKind(outcome.RejectReason), rejectReasonLimit-1)
 	case jorvikv1.OutcomeStatus_OUTCOME_STATUS_ABORTED:
 		return resultAborted
 	}
+	return classifyError(err)
+}
+
+func classifyError(err error) ResultKind {
 	switch status.Code(err) {
 	case codes.ResourceExhausted, codes.FailedPrecondition:
 		return resultRefused

@@ -13,7 +13,7 @@ import (
 )
 
 func addAnswer(tally *Tally, request *jorvikv1.PlaceOrderRequest, receivedAt time.Time, outcome jorvikv1.OutcomeStatus, err error) {
-	if tally.AddAnswer(ClassifyResult(outcome, err), receivedAt) {
+	if tally.AddAnswer(ClassifyResult(&order.Outcome{Status: outcome}, err), receivedAt) {
 		tally.recorder.SampleItems(request)
 	}
 }
