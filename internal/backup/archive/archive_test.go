@@ -53,7 +53,9 @@ func (a *testArchive) writeWindows(seconds ...int) *testArchive {
 		window := getWindow(seconds[0], seconds[1])
 		object := Object{Name: GetObjectName(window, 1), End: 1}
 		buffer := Buffer{Records: []byte("records of " + a.id)}
-		require.NoError(a.t, buffer.WriteObject(a.t.Context(), a, &object, recipient))
+		stored, err := buffer.Encode(&object, recipient)
+		require.NoError(a.t, err)
+		require.NoError(a.t, a.Put(a.t.Context(), object.Name, stored))
 		manifest := Manifest{ID: a.id, Window: window, Recipient: a.recipient, Objects: []Object{object}}
 		require.NoError(a.t, WriteManifest(a.t.Context(), a, &manifest))
 	}

@@ -81,19 +81,15 @@ func (b *Buffer) Release() {
 	bufferPool.Put(b)
 }
 
-// WriteObject stores the records under the Name of object, and sets its sizes and its digest. recipient may be nil.
-// After an error the store may still read the Buffer, which must then not be released.
-func (b *Buffer) WriteObject(ctx context.Context, store objectstore.Store, object *Object, recipient age.Recipient) error {
+// Encode returns the bytes to store for the records, and sets the sizes and the digest of object. recipient may be nil.
+func (b *Buffer) Encode(object *Object, recipient age.Recipient) (stored []byte, err error) {
 	b.compressed = s2.Encode(b.compressed[:cap(b.compressed)], b.Records)
-	stored := b.compressed
-	if recipient != nil {
-		if err := b.encrypt(recipient); err != nil {
-			return err
-		}
+	if stored = b.compressed; recipient != nil {
+		err = b.encrypt(recipient)
 		stored = b.encrypted.Bytes()
 	}
 	object.Size, object.Digest, object.RecordBytes = int64(len(stored)), computeDigest(stored), int64(len(b.Records))
-	return store.Put(ctx, object.Name, stored)
+	return stored, err
 }
 
 func (b *Buffer) encrypt(recipient age.Recipient) error {

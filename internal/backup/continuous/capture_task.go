@@ -19,16 +19,12 @@ const (
 	// A follower applies a seal with the leader's next message. It is asked every sealPollInterval, until openTimeout.
 	sealPollInterval = 50 * time.Millisecond
 	openTimeout      = time.Second
-	// From busyCommandRate on, a task pauses after each full object, and writes one at a time.
-	busyCommandRate = 2000
-	maxUploadCount  = 3
+	maxUploadCount   = 3
+	// A full object takes stepsPerObject steps to read, of a few milliseconds each.
+	stepsPerObject = 8
 	// recordMargin exceeds the size of most records.
 	recordMargin = 4 << 10
 )
-
-// pauseFactors relate the pause to the time that the object took to read. Writing it takes about as much CPU
-// again. So a busy server spends a quarter of a core on a base, and up to one on the changes after an outage.
-var pauseFactors = [kindCount]int{kindChanges: 8, kindBase: 16}
 
 var errOpenTimeout = errors.New("the replica did not apply the seal in time")
 
@@ -43,13 +39,16 @@ type captureTask struct {
 
 	reader                            *mvcc.ChangeReader
 	isStoreFinished, isBufferFinished bool
-	objects                           []*archive.Object
+	// buffer holds the records of the next object, or is nil. Its first key has firstPosition.
+	buffer                      *archive.Buffer
+	firstPosition, lastPosition keyspace.Position
+	objects                     []*archive.Object
 }
 
 func startCaptureTask(s *Service, t *hostedTask, store objectstore.Store, done func(*taskResult, error)) {
 	c := &captureTask{service: s, task: t, store: store}
 	c.checkID = sync.OnceValue(func() error { return archive.CheckID(t.lifetime.ctx, store, t.Destination.BackupID) })
-	c.pipeline = pipeline{ctx: t.lifetime.ctx, produce: c.readObject, getMaxOpenCount: c.getMaxUploadCount, done: func(err error) {
+	c.pipeline = pipeline{ctx: t.lifetime.ctx, produce: c.startStep, maxOpenCount: maxUploadCount, done: func(err error) {
 		c.reader.Close()
 		done(c.buildResult(), err)
 	}}
@@ -89,81 +88,94 @@ func (c *captureTask) openReader(fail func(error)) {
 	open()
 }
 
-func (c *captureTask) isServerBusy() bool {
-	return c.service.Shards.GetCommandRate() >= busyCommandRate
-}
-
-func (c *captureTask) getMaxUploadCount() int {
-	if c.isServerBusy() {
-		return 1
+func (c *captureTask) runPaced(work func() error, done func(error)) {
+	s, window, pause := c.service, c.task.Window, pauseOfChanges
+	if window.IsBase() {
+		pause = pauseOfBase
+	} else if window.UntilTS.Time().Sub(window.AfterTS.Time()) > s.RoundInterval+settleDelay {
+		pause = pauseOfBacklog
 	}
-	return maxUploadCount
+	s.runPaced(&s.pacers[c.task.getKind()], pacedStep{pause, work, done})
 }
 
-func (c *captureTask) readObject() (isStarted bool) {
+// startStep keeps the stored changes of a base, which are sorted, in their own objects.
+func (c *captureTask) startStep() (isStarted bool) {
 	if c.isBufferFinished {
 		return false
 	}
-	s, startedAt := c.service, c.service.Runtime.Now()
-	object := &archive.Object{Name: archive.GetObjectName(c.task.Window, s.Runtime.Uint64())}
-	buffer := archive.GetBuffer()
-	s.runInBackground(func() (err error) {
-		buffer.Records, err = c.readRecords(buffer.Records, object)
-		return err
-	}, func(err error) {
-		if err == nil && len(buffer.Records) > 0 {
-			c.objects = append(c.objects, object)
-			s.runInBackground(func() error { return c.writeObject(object, buffer) }, c.addConsumer())
-		} else {
-			buffer.Release()
+	if c.buffer == nil {
+		c.buffer = archive.GetBuffer()
+	}
+	isSorted := c.task.Window.IsBase() && !c.isStoreFinished
+	c.runPaced(c.readRecords, func(err error) {
+		isComplete := len(c.buffer.Records) >= c.service.ObjectBytes || c.isBufferFinished || isSorted && c.isStoreFinished
+		if err == nil && isComplete {
+			c.finishObject(isSorted)
 		}
-		if err == nil && !c.isBufferFinished && c.isServerBusy() {
-			s.after((s.Runtime.Now()-startedAt)*time.Duration(pauseFactors[c.task.getKind()]), func() { c.finishStep(nil) })
-		} else {
-			c.finishStep(err)
-		}
+		c.finishStep(err)
 	})
 	return true
 }
 
-// readRecords fills records, which is empty, and sets the range of object. The stored changes of a base are sorted, and have their own objects.
-func (c *captureTask) readRecords(records []byte, object *archive.Object) (_ []byte, err error) {
-	maxSize := c.service.ObjectBytes
-	var first, last keyspace.Position
+func (c *captureTask) readRecords() (err error) {
+	records, maxSize := c.buffer.Records, c.service.ObjectBytes
+	stepEnd := min(len(records)+maxSize/stepsPerObject, maxSize)
 	add := func(change *kv.Change) bool {
-		if last = keyspace.GetPosition(change.Key); len(records) == 0 {
-			first = last
+		if c.lastPosition = keyspace.GetPosition(change.Key); len(records) == 0 {
+			c.firstPosition = c.lastPosition
 		}
 		if cap(records)-len(records) < recordMargin { // Appends alone would copy a full object five times.
 			records = slices.Grow(records, max(min(3*len(records), maxSize-len(records)), 0)+2*recordMargin)
 		}
 		records = archive.AppendRecord(records, change)
-		return len(records) < maxSize
+		return len(records) < stepEnd
 	}
-	object.Start, object.End = c.reader.Keys.Start, c.reader.Keys.End
-	if !c.isStoreFinished {
+	if c.isStoreFinished {
+		c.isBufferFinished, err = c.reader.ReadBuffered(add)
+	} else {
 		c.isStoreFinished, err = c.reader.ReadStored(add)
-		if c.task.Window.IsBase() && len(records) > 0 {
-			object.Start, object.End, object.IsSorted = first, last+1, true
-		}
-		if err != nil || object.IsSorted || len(records) >= maxSize {
-			return records, err
-		}
 	}
-	c.isBufferFinished, err = c.reader.ReadBuffered(add)
-	return records, err
+	c.buffer.Records = records
+	return err
 }
 
-func (c *captureTask) writeObject(object *archive.Object, buffer *archive.Buffer) error {
+// finishObject starts the write of the buffer's records, if it has any.
+func (c *captureTask) finishObject(isSorted bool) {
+	buffer := c.buffer
+	if c.buffer = nil; len(buffer.Records) == 0 {
+		buffer.Release()
+		return
+	}
+	name, keys := archive.GetObjectName(c.task.Window, c.service.Runtime.Uint64()), c.reader.Keys
+	if isSorted {
+		keys = keyspace.Range{Start: c.firstPosition, End: c.lastPosition + 1}
+	}
+	object, done := &archive.Object{Name: name, Start: keys.Start, End: keys.End, IsSorted: isSorted}, c.addConsumer()
+	c.objects = append(c.objects, object)
+	var stored []byte
+	c.runPaced(func() (err error) {
+		stored, err = buffer.Encode(object, c.recipient)
+		return err
+	}, func(err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		c.service.runInBackground(func() error { return c.writeObject(name, stored, buffer) }, done)
+	})
+}
+
+// writeObject keeps buffer after an error, because the store may still be reading it.
+func (c *captureTask) writeObject(name string, stored []byte, buffer *archive.Buffer) error {
 	err := c.checkID()
 	if err == nil {
-		err = buffer.WriteObject(c.ctx, c.store, object, c.recipient)
+		err = c.store.Put(c.ctx, name, stored)
 	}
 	if err != nil {
 		return prefixError(c.task.Destination.URL, err)
 	}
+	writtenBytes.Add(float64(len(stored)))
 	buffer.Release()
-	writtenBytes.Add(float64(object.Size))
 	return nil
 }
 

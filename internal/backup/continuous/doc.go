@@ -11,7 +11,8 @@
 //	window_job.go    one window: seal each range, capture it, write the manifest
 //	restore_job.go   one restore: plan, claim, dispatch, open
 //	tasks.go         the tasks' messages, queues and polls
-//	capture_task.go, restore_task.go
+//	capture_task.go  one range of a window, in steps that pacer.go spreads
+//	restore_task.go  one range of a restore
 //
 // Everything of a Service runs on its loop. Only reads of a replica and of the object store leave it.
 package continuous

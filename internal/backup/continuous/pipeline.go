@@ -10,8 +10,8 @@ type pipeline struct {
 	ctx context.Context
 	// produce starts a step, which ends with finishStep. It returns false if nothing is left.
 	produce func() bool
-	// getMaxOpenCount bounds the consumers at the start of a step.
-	getMaxOpenCount func() int
+	// A step starts only with fewer than maxOpenCount consumers.
+	maxOpenCount int
 	// done is called once nothing runs.
 	done func(error)
 
@@ -24,7 +24,7 @@ func (p *pipeline) advance() {
 	if p.err == nil {
 		p.err = p.ctx.Err()
 	}
-	if !p.isProducing && p.err == nil && p.openCount < p.getMaxOpenCount() {
+	if !p.isProducing && p.err == nil && p.openCount < p.maxOpenCount {
 		p.isProducing = p.produce()
 	}
 	if !p.isProducing && p.openCount == 0 {

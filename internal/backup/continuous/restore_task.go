@@ -76,7 +76,7 @@ func startRestoreTask(s *Service, t *hostedTask, store objectstore.Store, done f
 	r := &restoreTask{service: s, task: t, store: store, sharedPlan: s.getSharedPlan(&t.task, store)}
 	r.result.Keys = t.Keys
 	r.sorter = merge.Sorter{Keys: t.Keys, RunBytes: objectsPerRun * s.ObjectBytes, CreateFile: r.createTemporaryFile}
-	r.pipeline = pipeline{ctx: t.lifetime.ctx, produce: r.startStep, getMaxOpenCount: func() int { return maxWriteCount }}
+	r.pipeline = pipeline{ctx: t.lifetime.ctx, produce: r.startStep, maxOpenCount: maxWriteCount}
 	r.done = func(err error) {
 		if r.sorter.Close(); err != nil {
 			s.sharedPlan = nil

@@ -19,7 +19,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/orders/schema"
 )
 
-// Settings are what tests change. A zero value selects the default.
+// Settings are what differs between a process and the tests. A zero value selects the default.
 type Settings struct {
 	// OpenStore must not block. The default is objectstore.Open.
 	OpenStore func(url string) (objectstore.Store, error)
@@ -32,6 +32,8 @@ type Settings struct {
 	// ObjectBytes is the size of the records in a full object. A restore sorts 4 times as many in
 	// memory, and divides a base into ranges of 16 times as many. The default depends on MemoryBudget.
 	ObjectBytes int
+	// CoreCount is the number of cores that the server uses. Default 1.
+	CoreCount int
 }
 
 // Shards is the part of *shard.Service that a Service uses.

@@ -82,6 +82,7 @@ type taskTable struct {
 	tasks         map[taskID]*hostedTask
 	queues        [kindCount][]*hostedTask
 	runningCounts [kindCount]int
+	pacers        [kindCount]pacer
 	// sharedPlan is that of the running restore tasks, or nil.
 	sharedPlan *sharedPlan
 }

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	goruntime "runtime"
 	"sync/atomic"
 	"time"
 
@@ -125,7 +126,7 @@ func Run(ctx context.Context, config Config) error {
 	})
 
 	running, err := node.Open(node.Config{
-		FastLayout: rules.FastLayout, SummarizeRows: consistency.SummarizeRows, AbandonRate: config.AbandonRate, Backups: &continuous.Settings{},
+		FastLayout: rules.FastLayout, SummarizeRows: consistency.SummarizeRows, AbandonRate: config.AbandonRate, Backups: &continuous.Settings{CoreCount: goruntime.GOMAXPROCS(0)},
 		GetExpiry: schema.GetExpiry, GetResidency: schema.GetResidency, ResidentBudget: residentBudget,
 		NewExpirer: func(coordinator *txn.Coordinator, metadata *meta.Client) node.Expirer {
 			return expiry.NewExpirer(runtime, config.Logger, coordinator, metadata, 0)
