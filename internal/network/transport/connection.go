@@ -34,8 +34,8 @@ var (
 // the first cause says why.
 type connection struct {
 	network *TCP
-	// stream is socket, or TLS over it.
-	socket, stream net.Conn
+	// direct is socket, or the result of NewDirectSocket. stream is direct, or TLS over it.
+	socket, direct, stream net.Conn
 	// reader buffers stream. The handshake sets it.
 	reader  *bufio.Reader
 	context context.Context
@@ -47,7 +47,11 @@ type connection struct {
 
 // newConnection takes over socket.
 func (t *TCP) newConnection(socket net.Conn) *connection {
-	c := &connection{network: t, socket: socket, stream: socket}
+	c := &connection{network: t, socket: socket, direct: socket}
+	if t.config.UsesDirectSockets {
+		c.direct = NewDirectSocket(socket)
+	}
+	c.stream = c.direct
 	c.context, c.close = context.WithCancelCause(t.context)
 	openConnections.Inc()
 	t.goroutines.Add(1)
@@ -164,7 +168,7 @@ func (c *connection) writeFrames(frames ...encodedFrame) (err error) {
 	sentBatches.Inc()
 	sentBytes.Add(float64(getTotalSize(buffers)))
 	if _, isPlain := c.socket.(*net.TCPConn); isPlain && c.network.config.TLS == nil {
-		_, err = buffers.WriteTo(c.socket)
+		_, err = writeVectored(c.direct, buffers)
 	} else {
 		err = writeJoined(c.stream, buffers)
 	}

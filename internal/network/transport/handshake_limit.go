@@ -33,7 +33,7 @@ func (s *handshakeSocket) Read(buffer []byte) (int, error) {
 // runServerHandshakeWithin is runServerHandshake, which handshakes may end to make room for a newer one.
 func (c *connection) runServerHandshakeWithin(handshakes *connlimit.Pool) (dialer endpoint, isBulk bool, err error) {
 	entry := handshakes.Add(c.socket.RemoteAddr(), handshakeCost, func() { _ = c.socket.Close() })
-	socket := &handshakeSocket{Conn: c.socket, entry: entry}
+	socket := &handshakeSocket{Conn: c.direct, entry: entry}
 	c.stream = socket
 	dialer, isBulk, err = c.runServerHandshake()
 	socket.entry = nil

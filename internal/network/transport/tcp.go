@@ -49,6 +49,9 @@ type Config struct {
 	QueueSize int
 	// DeferWrite calls start, which does not block. It may do so a little later, so that more messages share the write.
 	DeferWrite func(start func())
+	// UsesDirectSockets saves a gateway up to a tenth of a core (NewDirectSocket). It is off for servers, which gained nothing,
+	// and whose threads in fsync need the runtime's monitor to give up their processors (journal/gateway-batches.md).
+	UsesDirectSockets bool
 	// IdleTimeout closes a connection after between one and two such periods
 	// without a message. Default 60 s.
 	IdleTimeout time.Duration

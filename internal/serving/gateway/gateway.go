@@ -114,7 +114,7 @@ func Start(config Config) *Gateway {
 		ClusterID: config.ClusterID.String(),
 	}
 	g.policy.Draining, g.startDrain = context.WithCancel(context.Background())
-	g.network = transport.NewTCP(transport.Config{TLS: config.Credentials.Member, Logger: config.Logger})
+	g.network = transport.NewTCP(transport.Config{TLS: config.Credentials.Member, Logger: config.Logger, UsesDirectSockets: true})
 	g.monitor = monitor.New(monitor.Config{Runtime: system, Network: g.network, Logger: config.Logger, IsGateway: true})
 	var fail context.CancelCauseFunc
 	g.failure, fail = context.WithCancelCause(context.Background())

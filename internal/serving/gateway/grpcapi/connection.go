@@ -116,7 +116,7 @@ func (l listener) Accept() (net.Conn, error) {
 		// An error would end Serve. Without the option, the keepalive ping detects a dead client.
 		_ = transport.SetUserTimeout(socket, KeepaliveTimeout)
 	}
-	return &connection{Connection: l.limiter.AdmitConnection(&yieldingConnection{Conn: accepted})}, nil
+	return &connection{Connection: l.limiter.AdmitConnection(&yieldingConnection{Conn: transport.NewDirectSocket(accepted)})}, nil
 }
 
 // readQuantum holds about 50 unary calls.
