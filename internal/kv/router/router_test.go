@@ -302,3 +302,39 @@ func TestReplyToCancelledRequestLeavesShardReachable(t *testing.T) {
 	h.deliverReplies("a", newLeaderHeader(1), kv.StatusOK, requests[1])
 	require.True(t, h.isReachable(0), "after the reply to the cancelled request, with zero latency")
 }
+
+// openBatchPrewrite is the fast prewrite of a primary, whose batch is open while batchID is kv.OpenBatchID.
+type openBatchPrewrite struct {
+	request
+	batchID keyspace.Timestamp
+}
+
+func (p *openBatchPrewrite) AppendCommand(buffer []byte, id kv.RequestID, _ int) []byte {
+	attempt := kv.Attempt{StartTS: 1, Priority: 1, BatchID: p.batchID, LeadingKeyIndex: 1}
+	mutation := kv.Mutation{Kind: kv.Insert, Key: p.position.Key()}
+	return mutation.AppendBody(kv.AppendMutationHeader(buffer, id, kv.OpPrewriteFast, &attempt, false), nil)
+}
+
+func TestPrewriteKeepsTheIDOfItsOwnBatch(t *testing.T) {
+	const firstBatchID, secondBatchID = 7, 9
+	h := newHarness(t, newRoute(shardID, 0, 100, "a"), newRoute(shardID+1, 100, 200, "b"))
+	actual := map[keyspace.Position]keyspace.Timestamp{}
+	h.onCommand = func(_ keyspace.ShardID, command kv.Command) {
+		actual[keyspace.GetPosition(command.Key)] = command.BatchID
+	}
+	queuePrewrite := func(position keyspace.Position) *openBatchPrewrite {
+		prewrite := &openBatchPrewrite{request{position: position}, kv.OpenBatchID}
+		h.router.SendWrite(position, prewrite, 0, defaultTimeout, 0)
+		return prewrite
+	}
+	h.router.SetTime(0)
+	sent, delayed := queuePrewrite(0), queuePrewrite(100)
+	h.router.HandleDisconnect("b") // The second prewrite is encoded already, and stays queued.
+	sent.batchID, delayed.batchID = firstBatchID, firstBatchID
+	h.router.Flush(firstBatchID)
+
+	queuePrewrite(1)
+	h.router.HandleReplies("c", kv.ReplyHeader{Shard: shardID + 1, Term: 2}, nil)
+	h.router.Flush(secondBatchID)
+	require.Equal(t, map[keyspace.Position]keyspace.Timestamp{0: firstBatchID, 100: firstBatchID, 1: secondBatchID}, actual)
+}
