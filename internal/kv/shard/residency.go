@@ -39,7 +39,7 @@ func (m *machine) adoptResident() {
 	m.loadResident()
 }
 
-// IsWarming implements replica.WarmingMachine. A load of one part is too short to count.
+// IsWarming implements replica.StateMachine. A load of one part is too short to count.
 func (m *machine) IsWarming() bool { return m.isLoadLong || !m.IsIndexed() }
 
 func (m *machine) loadResident() {

@@ -20,6 +20,9 @@ type StateMachine interface {
 	BeginCheckpoint(index uint64) storage.Checkpoint
 	// FinishCheckpoint hands over a view that includes the frozen cells.
 	FinishCheckpoint(view storage.View)
+	// IsWarming is true while the machine loads its caches, after it has opened.
+	// Meanwhile the replica leads only if no other does.
+	IsWarming() bool
 	// StartLeading is called on a leader once its whole log has applied. Until
 	// StopLeading, Apply receives exactly this machine's proposals, in order.
 	StartLeading()
@@ -32,16 +35,7 @@ type StateMachine interface {
 	Close()
 }
 
-// WarmingMachine is a StateMachine that loads its caches after it has opened.
-type WarmingMachine interface {
-	// IsWarming is true until then. Meanwhile the replica leads only if no other does.
-	IsWarming() bool
-}
-
-func (r *replica) isWarming() bool {
-	machine, canWarm := r.machine.(WarmingMachine)
-	return canWarm && machine.IsWarming()
-}
+func (r *replica) isWarming() bool { return r.machine != nil && r.machine.IsWarming() }
 
 // MachineFactory opens a state machine from a checkpoint. The state is empty
 // for a new group. After a split both sides receive the parent's state, and
