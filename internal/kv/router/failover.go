@@ -83,10 +83,10 @@ func (r *Router) markSuspect(target *shard) {
 // requeue routes every unanswered command of the shard again.
 func (r *Router) requeue(target *shard) {
 	r.reroute(target.takeRequests())
-	if target.sentCount == 0 {
-		return
-	}
 	for open := range r.requests.visitOpen {
+		if target.sentCount == 0 {
+			return
+		}
 		if open.getSentShard() == target {
 			r.route(open)
 		}

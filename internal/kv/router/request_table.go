@@ -16,12 +16,14 @@ const (
 // requestTable finds requests by ID without hashing. A shard's requests take consecutive slots, so its replies
 // read the table sequentially. A pointer into it is valid until the next add.
 type requestTable struct {
-	slots []request
-	// pendingCounts has, for each block, the number of slots that are open or have yet to be used. A free block has 0.
-	pendingCounts []uint8
-	freeBlocks    []uint32
-	openCount     int
+	slots      []request
+	blocks     []blockCounts
+	freeBlocks []uint32
+	openCount  int
 }
+
+// blockCounts counts the slots of a block that are open, and those whose request has ended. It is free once all have.
+type blockCounts struct{ openCount, endedCount uint8 }
 
 // slotCursor is the unused part of the block that a shard fills.
 type slotCursor struct {
@@ -43,6 +45,7 @@ func (t *requestTable) add(cursor *slotCursor) *request {
 	} else {
 		prefetch.Object(&t.slots[cursor.reservedEnd-blockSize+ahead-cursor.end])
 	}
+	t.blocks[cursor.next/blockSize].openCount++
 	cursor.next++
 	t.openCount++
 	added.id = (added.id + 1<<slotBits) &^ kv.WaitNotice
@@ -60,14 +63,14 @@ func (t *requestTable) advanceCursor(cursor *slotCursor) {
 // takeBlock returns the end of a free block.
 func (t *requestTable) takeBlock() (end uint32) {
 	if len(t.freeBlocks) == 0 {
-		t.freeBlocks, t.pendingCounts = append(t.freeBlocks, uint32(len(t.pendingCounts))), append(t.pendingCounts, 0)
+		t.freeBlocks, t.blocks = append(t.freeBlocks, uint32(len(t.blocks))), append(t.blocks, blockCounts{})
 		for range blockSize {
 			t.slots = append(t.slots, request{id: kv.RequestID(len(t.slots))})
 		}
 	}
 	last := len(t.freeBlocks) - 1
 	block := t.freeBlocks[last]
-	t.freeBlocks, t.pendingCounts[block] = t.freeBlocks[:last], blockSize
+	t.freeBlocks, t.blocks[block].endedCount = t.freeBlocks[:last], 0
 	return (block + 1) * blockSize
 }
 
@@ -84,15 +87,17 @@ func (t *requestTable) remove(removed *request) {
 	removed.id = id
 	t.openCount--
 	block := uint32(id%(1<<slotBits)) / blockSize
-	if t.pendingCounts[block]--; t.pendingCounts[block] == 0 {
+	counts := &t.blocks[block]
+	counts.openCount--
+	if counts.endedCount++; counts.endedCount == blockSize {
 		t.freeBlocks = append(t.freeBlocks, block)
 	}
 }
 
 // visitOpen yields the open requests. The loop's body may add and remove requests.
 func (t *requestTable) visitOpen(yield func(*request) bool) {
-	for block := range len(t.pendingCounts) {
-		for slot := block * blockSize; slot < (block+1)*blockSize && t.pendingCounts[block] > 0; slot++ {
+	for block := range len(t.blocks) {
+		for slot := block * blockSize; slot < (block+1)*blockSize && t.blocks[block].openCount > 0; slot++ {
 			if t.slots[slot].handler != nil && !yield(&t.slots[slot]) {
 				return
 			}
