@@ -57,6 +57,41 @@ Rows go through `Coordinator.Restore`, which leaves existing keys alone, so a re
 
 The first merger took `io.EOF` for the end of a source. A broken HTTP connection wraps the same error, and would have cut a base short in silence. Sources now return a flag.
 
+## Seals kept idle shards from checkpointing
+
+A replica checkpoints after 10 s without an entry, and only a checkpoint hands its store the garbage filter. A seal every 3 s ended that for as long as a backup ran.
+Seals now count as the metadata group's periodic entries do. The first version put the method on the wrong type, the type assertion failed in silence, and only the new test showed it.
+
+## Measurements
+
+Three servers, a gateway and the generator on 4 cores of a shared machine whose load average was 40 to 80, built with `-pgo=off`, with encryption and a directory on the servers' disk.
+[docs/backup.md](../docs/backup.md#cost) has the commands and the rates of a base and a restore.
+
+| `zipf` at 60,000/s for 25 s | Without | With a backup |
+|---|---|---|
+| CPU of servers and gateway, s | 65.5, 63.5, 53.4 | 66.3, 65.8, 62.6 |
+| The backup's share of the servers' profiles | | 5.9%, 6.4%, 6.2%; 7.3% in one run before its buffers were reused |
+| p99, ms | 111, 105, 95 | 250, 228, 729 |
+
+Half of the cost is reading the changes, and the rest is compression, encryption, the digest and the write. It is about 2 µs an order whatever the order path takes, so it reaches 10% when that path reaches 20 µs.
+A shortened whole sale at 12,000/s, with holds of 8 s, wrote 172 bytes an attempt, and the backup was 2.4% of one server's profile. Its lag peaked at 4.0 s, also at 25,000/s, which overloaded these cores.
+
+The p99 above suggested that all shards' captures, which start together, take every core for a moment. So a busy server now runs one step of about 1 MiB at a time for every four cores, and pauses after it.
+That bounds a catch-up and a base too. But on this machine it showed no gain:
+
+| `zipf` at 35,000/s, p99 in ms | Runs |
+|---|---|
+| No backup | 74, 92, 61, 74, 105 |
+| Unpaced | 105, 117, 110 |
+| Paced | 83, 167, 114, 108, 99 |
+
+Three paced servers can still occupy three of these four cores, and the objects' fsyncs share the logs' disk: the log's fsyncs above 25 ms rose from 17 to 25 and 43. Whether a sale passes beside a backup needs separate machines.
+
+A restore takes 3.3 to 3.8 µs a row for all three replicas, which is 140 to 170 MB/s for a server of 4 cores, and misses 200. Reading, merging and validating are 21% of it, over half of that
+the validation. The rest is the leader's evaluation, the log, the apply and the checkpoint. The rows are already sorted, so the way on is to write them as runs of the store, and skip the log.
+
+In the simulation the highest lag through eight failovers, with splits and moves, was 6.3 s. The outage in its test lasts a minute, twelve times its retention; none of an hour has been run.
+
 ## Libraries
 
 `minio-go` and `filippo.io/age`. The AWS SDK for Go was the first choice, for its handling of profiles, but one of its modules could not be downloaded. `minio-go` does not read `~/.aws/config`.
@@ -66,6 +101,7 @@ Objects are compressed with S2, as the log is.
 
 `TestRestoresMatchTheRecordedSale` runs the simulation's random faults beside a backup whose destination fails too. It restores three times into other clusters, under
 crashes and an interruption, and gives the restored lists to the history's checker as reads of the source. `TestContinuousBackupSurvivesTheLossOfEveryServer` does the same with real processes and SeaweedFS.
+660 seeds of the first passed. `go test ./test/mutation -run Backup -backup` weakens nine rules, and a test fails for each.
 A new SeaweedFS takes one write and then delays the next for 15 s, which first looked like a hang in `backup start`.
 
 Changed tests: `TestReceiptsOfShuffledRowsAreCompleteOnlyWithTheLastCall` in `orders/restore` calls `scanReceipts`, which replaced `readReceipts`. In `test/fault`, `checkHistory` returns the history.
