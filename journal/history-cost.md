@@ -39,12 +39,16 @@ The fill's 110,000 block reads had also loaded 7,700 whole partitions, 660 MB, b
 
 The first row of the table would have hit every large restore. The safe point could not serve as the bound, because it stays zero for a cluster's first ten minutes.
 
-A restart with a cold page cache was ready after 8 s, which is 40 s for 20 GB (calculated). Four fifths of it is the scan for resident rows, which decodes every hold and
-redeemed coupon. The replica takes no leadership meanwhile. A first load of one part does not count, so small stores hold their elections as before.
+A restart with a cold page cache, 149 runs and a merge beside it was ready after 41 s. Most of that is the scan for resident rows, which decodes every hold and
+redeemed coupon, and starts each part with small reads of every run. A cursor that reads 16 blocks at once now requests the next 512 KiB, which gave 26 and 21 s.
+20 GB in three shards a table should take one to two minutes (calculated). The replica takes no leadership meanwhile. A first load of one part does not count, so small stores hold their elections as before.
+
+Wrong result: we first measured 8 s. `IsWarming` was an optional interface, which the node's wrapper of each machine hid, so only the unit tests used it. The resident rows' metric,
+still rising on a ready server, showed that. It is now a method of `StateMachine`.
 
 ## Memory
 
-A node with 16 GiB had `--memory 4GiB`, of which the key indexes got 672 MiB. 20 GB of orders need 2 GB, and 10 million balances with 50 million coupons about 2.9.
+A node with 16 GiB had `--memory 4GiB`, of which the key indexes got 672 MiB. 20 GB of orders need 2 GB, and 10 million balances with 50 million coupons took 3.3.
 Fixed shares fit neither a store before a sale, which has many unredeemed coupons, nor one after it. So both use one pool, and resident rows come first.
 The default is now 65% of the machine, the pool is 6 GiB of that, and a heap above 1.5 GiB grows by less than half between collections.
 Blocks get at most a tenth of the budget, because the page cache has them too.

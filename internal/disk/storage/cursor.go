@@ -10,6 +10,12 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 )
 
+// A cursor that reads minLongScanBlocks at once also requests the following bytes, for itself or the scan's next page.
+const (
+	minLongScanBlocks    = 16
+	longScanPrefetchSize = 512 << 10
+)
+
 // cursor iterates over the cells of one run. A method that returns false has
 // reached the end of the run, or has set err.
 type cursor struct {
@@ -161,8 +167,11 @@ func (c *cursor) readBlock(partition *partition, index int) ([]byte, error) {
 
 func (c *cursor) fillBuffer(partition *partition, blockIndex int) error {
 	c.bufferStart, c.bufferEnd = blockIndex, min(blockIndex+c.readaheadCount, int(partition.blockCount))
-	c.readaheadCount = min(2*c.readaheadCount, maxVersion1PartitionBlocks)
 	start, end := partition.getBlockOffset(c.page, c.bufferStart), partition.getBlockOffset(c.page, c.bufferEnd)
+	if c.readaheadCount >= minLongScanBlocks {
+		_ = partition.segment.file.Prefetch(partition.offset+int64(start), longScanPrefetchSize) // The reads report any error.
+	}
+	c.readaheadCount = min(2*c.readaheadCount, maxVersion1PartitionBlocks)
 	c.buffer = slices.Grow(c.buffer[:0], end-start)[:end-start]
 	c.readCount++
 	return partition.segment.readBytes(c.buffer, partition.offset+int64(start))
