@@ -64,6 +64,11 @@ Half of those wake-ups were the Go runtime's monitor thread, with 0.12 of 0.7 co
 poll every 20 µs again. A gateway's gRPC and server sockets never block, so it now reads and writes them with raw system calls.
 Two alternating runs: 13.9 and 13.3 µs became 9.3 and 11.7 at 50,000/s, and 5.8 and 5.6 became 5.3 and 5.5 at 150,000/s. Servers gained nothing, and keep the standard calls.
 
+## The table of scarce keys
+
+With 5,000 sold-out items, two Go maps took 15% of a gateway, in cache misses that nothing could prefetch. The scarce keys are now a flat
+table by position. `soldout` at 200,000/s, alternately: 5.5, 5.8 and 5.8 µs became 4.6, 4.9 and 5.3. The map of shared failures remains, with 8%.
+
 ## Polling the admission queues
 
 In an overloaded sale, `Admission.Poll` took 11% of a gateway: after every task it examined the queue of each contended key. It now skips a queue

@@ -78,6 +78,7 @@ func (w *worker) submit(transactions []transaction, enqueuedAt time.Duration) {
 		prefetch.Ahead(transactions, i+2*distance)
 		if i+distance < len(transactions) {
 			transactions[i+distance].prefetchBodies()
+			w.scarceKeys.prefetchSlots(&transactions[i+distance].mutations)
 		}
 		w.admit(&transactions[i], enqueuedAt)
 	}

@@ -17,7 +17,7 @@ var (
 // checkScarceKeys reports whether it has sent checks, because a key has lacked units.
 func (a *attempt) checkScarceKeys() bool {
 	w, isGuarded, exhaustedCount, exhaustedIndex := a.worker, false, 0, 0
-	if len(w.scarceKeys) == 0 {
+	if w.scarceKeys.count == 0 {
 		return false
 	}
 	for i := range a.keys {

@@ -90,6 +90,7 @@ func (a *attempt) PrefetchFailure(depth int) {
 	}
 	if depth == 1 {
 		a.prefetchBodies()
+		a.worker.scarceKeys.prefetchSlots(&a.mutations)
 	}
 	if prefetcher, isPrefetcher := a.Handler.(Prefetcher); isPrefetcher {
 		prefetcher.Prefetch(depth - 1)

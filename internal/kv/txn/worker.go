@@ -44,7 +44,7 @@ type worker struct {
 }
 
 func newWorker(config *Config, workerLoop loop.Loop, session kv.SessionID) *worker {
-	w := &worker{config: config, loop: workerLoop, random: rand.New(config.Runtime), scarceKeys: scarceKeys{}, failures: boundFailures{}}
+	w := &worker{config: config, loop: workerLoop, random: rand.New(config.Runtime), failures: boundFailures{}}
 	w.queues.Timeout = config.Timeout
 	w.router = router.New(router.Config{
 		Loop: workerLoop, Network: config.Network, Directory: config.Directory,
