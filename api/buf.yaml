@@ -1,4 +1,4 @@
 version: v2
 lint:
   use: [STANDARD]
-  except: [RPC_RESPONSE_STANDARD_NAME] # GetOrder and GetItem return the resource itself.
+  except: [RPC_RESPONSE_STANDARD_NAME] # GetOrder, GetItem and GetAccount return the resource itself.

@@ -68,6 +68,8 @@ http:
       body: "*"
     - selector: jorvik.v1.CatalogService.ListItems
       get: /v1/items
+    - selector: jorvik.v1.CatalogService.GetAccount
+      get: /v1/accounts/{shopper_id}
     - selector: jorvik.v1.CatalogService.ListAccounts
       get: /v1/accounts
     - selector: jorvik.v1.CatalogService.ListCoupons

@@ -19,6 +19,11 @@ func (c *Client) CreateAccounts(ctx context.Context, accounts []*jorvikv1.Accoun
 	return response.GetExistingShopperIds(), err
 }
 
+// GetAccount reads one account. An absent account gives codes.NotFound.
+func (c *Client) GetAccount(ctx context.Context, request *jorvikv1.GetAccountRequest) (*jorvikv1.Account, error) {
+	return c.catalogService.GetAccount(ctx, request)
+}
+
 // CreateCoupons is CreateItems for coupons.
 func (c *Client) CreateCoupons(ctx context.Context, couponCodes []string) (existingCodes []string, err error) {
 	response, err := c.catalogService.CreateCoupons(ctx, &jorvikv1.CreateCouponsRequest{CouponCodes: couponCodes}, writeCall{})

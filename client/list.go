@@ -18,10 +18,12 @@ type OrderFilter struct {
 	ChangedAfterTS uint64
 	// ClusterID is the cluster that issued ChangedAfterTS. A cursor without its tag, such as a commit timestamp, needs it.
 	ClusterID string
+	// NewestFirst sorts by descending commit timestamp. It needs ShopperID, and may fail beyond 10,000 orders of that shopper.
+	NewestFirst bool
 }
 
-// ListOrders iterates over the committed orders of one snapshot, in no particular order. A snapshotTS
-// of 0 takes a fresh snapshot. An error ends the iteration.
+// ListOrders iterates over the committed orders of one snapshot, in no particular order unless filter.NewestFirst
+// is set. A snapshotTS of 0 takes a fresh snapshot. An error ends the iteration.
 func (c *Client) ListOrders(ctx context.Context, snapshotTS uint64, filter OrderFilter) iter.Seq2[*jorvikv1.Order, error] {
 	partitionCount := c.config.ListConcurrency
 	if filter.ShopperID != "" {
@@ -31,7 +33,7 @@ func (c *Client) ListOrders(ctx context.Context, snapshotTS uint64, filter Order
 		page, err := c.orderService.ListOrders(ctx, &jorvikv1.ListOrdersRequest{
 			SnapshotTs: r.snapshotTS, PageSize: r.size, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count,
 			ShopperId: filter.ShopperID, ItemId: filter.ItemID, SaleId: filter.SaleID, State: filter.State, ChangedAfterTs: filter.ChangedAfterTS,
-			ClusterId: getCursorClusterID(filter.ClusterID),
+			ClusterId: getCursorClusterID(filter.ClusterID), NewestFirst: filter.NewestFirst,
 		})
 		return page.GetOrders(), page, c.convertCursorError(err)
 	})

@@ -733,6 +733,7 @@ const (
 	CatalogService_GetItem_FullMethodName         = "/jorvik.v1.CatalogService/GetItem"
 	CatalogService_BatchGetItems_FullMethodName   = "/jorvik.v1.CatalogService/BatchGetItems"
 	CatalogService_WatchItems_FullMethodName      = "/jorvik.v1.CatalogService/WatchItems"
+	CatalogService_GetAccount_FullMethodName      = "/jorvik.v1.CatalogService/GetAccount"
 	CatalogService_ListItems_FullMethodName       = "/jorvik.v1.CatalogService/ListItems"
 	CatalogService_ListAccounts_FullMethodName    = "/jorvik.v1.CatalogService/ListAccounts"
 	CatalogService_ListCoupons_FullMethodName     = "/jorvik.v1.CatalogService/ListCoupons"
@@ -764,6 +765,8 @@ type CatalogServiceClient interface {
 	BatchGetItems(ctx context.Context, in *BatchGetItemsRequest, opts ...grpc.CallOption) (*BatchGetItemsResponse, error)
 	// WatchItems streams the items at once, and again whenever one has changed, at most ten times a second.
 	WatchItems(ctx context.Context, in *WatchItemsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchItemsResponse], error)
+	// GetAccount is ReadSnapshot for one account. An absent account gives NOT_FOUND.
+	GetAccount(ctx context.Context, in *GetAccountRequest, opts ...grpc.CallOption) (*Account, error)
 	// List calls page through one snapshot, as ListOrders does.
 	ListItems(ctx context.Context, in *ListItemsRequest, opts ...grpc.CallOption) (*ListItemsResponse, error)
 	ListAccounts(ctx context.Context, in *ListAccountsRequest, opts ...grpc.CallOption) (*ListAccountsResponse, error)
@@ -877,6 +880,16 @@ func (c *catalogServiceClient) WatchItems(ctx context.Context, in *WatchItemsReq
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type CatalogService_WatchItemsClient = grpc.ServerStreamingClient[WatchItemsResponse]
 
+func (c *catalogServiceClient) GetAccount(ctx context.Context, in *GetAccountRequest, opts ...grpc.CallOption) (*Account, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Account)
+	err := c.cc.Invoke(ctx, CatalogService_GetAccount_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *catalogServiceClient) ListItems(ctx context.Context, in *ListItemsRequest, opts ...grpc.CallOption) (*ListItemsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListItemsResponse)
@@ -933,6 +946,8 @@ type CatalogServiceServer interface {
 	BatchGetItems(context.Context, *BatchGetItemsRequest) (*BatchGetItemsResponse, error)
 	// WatchItems streams the items at once, and again whenever one has changed, at most ten times a second.
 	WatchItems(*WatchItemsRequest, grpc.ServerStreamingServer[WatchItemsResponse]) error
+	// GetAccount is ReadSnapshot for one account. An absent account gives NOT_FOUND.
+	GetAccount(context.Context, *GetAccountRequest) (*Account, error)
 	// List calls page through one snapshot, as ListOrders does.
 	ListItems(context.Context, *ListItemsRequest) (*ListItemsResponse, error)
 	ListAccounts(context.Context, *ListAccountsRequest) (*ListAccountsResponse, error)
@@ -973,6 +988,9 @@ func (UnimplementedCatalogServiceServer) BatchGetItems(context.Context, *BatchGe
 }
 func (UnimplementedCatalogServiceServer) WatchItems(*WatchItemsRequest, grpc.ServerStreamingServer[WatchItemsResponse]) error {
 	return status.Error(codes.Unimplemented, "method WatchItems not implemented")
+}
+func (UnimplementedCatalogServiceServer) GetAccount(context.Context, *GetAccountRequest) (*Account, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetAccount not implemented")
 }
 func (UnimplementedCatalogServiceServer) ListItems(context.Context, *ListItemsRequest) (*ListItemsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListItems not implemented")
@@ -1159,6 +1177,24 @@ func _CatalogService_WatchItems_Handler(srv interface{}, stream grpc.ServerStrea
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type CatalogService_WatchItemsServer = grpc.ServerStreamingServer[WatchItemsResponse]
 
+func _CatalogService_GetAccount_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetAccountRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServiceServer).GetAccount(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: CatalogService_GetAccount_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServiceServer).GetAccount(ctx, req.(*GetAccountRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _CatalogService_ListItems_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListItemsRequest)
 	if err := dec(in); err != nil {
@@ -1251,6 +1287,10 @@ var CatalogService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "BatchGetItems",
 			Handler:    _CatalogService_BatchGetItems_Handler,
+		},
+		{
+			MethodName: "GetAccount",
+			Handler:    _CatalogService_GetAccount_Handler,
 		},
 		{
 			MethodName: "ListItems",

@@ -154,6 +154,11 @@ export class JorvikClient {
     return this.#invoke("read", orderMethods.getOrder, request, options);
   }
 
+  /** Reads one account. An absent one gives NOT_FOUND. */
+  getAccount(request: Input<api.GetAccountRequest>, options?: CallOptions): Promise<api.Account> {
+    return this.#invoke("read", catalogMethods.getAccount, request, options);
+  }
+
   /** Reads one item. With `maxStalenessMs`, callers share the gateway's reads. An absent item gives NOT_FOUND. */
   async getItem(request: Input<api.GetItemRequest>, options?: CallOptions): Promise<api.Item> {
     const { itemId, snapshotTs, maxStalenessMs } = parseInput(api.GetItemRequestSchema, request);

@@ -187,6 +187,21 @@ test("a shop's calls, with TLS and a token", async (t) => {
       ["WELCOME"],
     );
   });
+
+  await t.test("a shopper reads the balance and the newest orders", async () => {
+    await client.createItems([{ itemId: "pen", stock: 3 }]);
+    await client.createAccounts([{ shopperId: "carol", balance: 100 }]);
+    for (const orderId of ["b", "c", "a"]) {
+      await client.placeOrder({ ...createOrder(orderId, "pen"), shopperId: "carol", amount: 10 });
+    }
+    assert.equal((await client.getAccount({ shopperId: "carol" })).balance, 70n);
+    await assert.rejects(client.getAccount({ shopperId: "absent" }), { code: Code.NOT_FOUND });
+    const orderIds = [];
+    for await (const order of client.listOrders({ shopperId: "carol", newestFirst: true, pageSize: 2 })) {
+      orderIds.push(order.orderId);
+    }
+    assert.deepEqual(orderIds, ["a", "c", "b"]);
+  });
 });
 
 test("a client stays with one cluster", async (t) => {

@@ -71,6 +71,10 @@ func (r *Reader) ListOrders(request *jorvikv1.ListOrdersRequest, done func(*jorv
 	if changedAfter != 0 {
 		scope, done = fmt.Sprint(scope, " after ", changedAfter), refuseFutureCursor(changedAfter, done)
 	}
+	if request.NewestFirst {
+		r.listNewestOrders(request, scope, done)
+		return
+	}
 	if request.ShopperId != "" {
 		r.listShopperOrders(request, scope, done)
 		return
@@ -102,15 +106,19 @@ func refuseFutureCursor(
 	}
 }
 
+func (r *Reader) newHoldRange(a *schema.Arena, shopperID, scope string) keyRange {
+	return keyRange{
+		scope: scope, clusterID: r.Metadata.GetClusterID(),
+		start: a.BuildTaggedKey(schema.TableShopper, shopperID, schema.TagHold),
+		end:   a.BuildTaggedKey(schema.TableShopper, shopperID, schema.TagHold+1),
+	}
+}
+
 // listShopperOrders lists a page of the shopper's holds, and reads their orders
 // at the same snapshot.
 func (r *Reader) listShopperOrders(request *jorvikv1.ListOrdersRequest, scope string, done func(*jorvikv1.ListOrdersResponse, error)) {
 	var a schema.Arena
-	holdRange := keyRange{
-		scope: scope, clusterID: r.Metadata.GetClusterID(),
-		start: a.BuildTaggedKey(schema.TableShopper, request.ShopperId, schema.TagHold),
-		end:   a.BuildTaggedKey(schema.TableShopper, request.ShopperId, schema.TagHold+1),
-	}
+	holdRange := r.newHoldRange(&a, request.ShopperId, scope)
 	holds := newValueListing(
 		holdRange,
 		schema.TagHold,
@@ -170,6 +178,9 @@ func joinOrders(
 func ValidateOrderFilters(request *jorvikv1.ListOrdersRequest) error {
 	if _, isKnown := jorvikv1.OrderState_name[int32(request.State)]; !isKnown {
 		return apierror.NewInvalidError("state %d is not an OrderState", request.State)
+	}
+	if request.NewestFirst && request.ShopperId == "" {
+		return apierror.NewInvalidError("newest_first needs shopper_id")
 	}
 	if request.ShopperId != "" && request.PartitionCount > 1 {
 		return apierror.NewInvalidError("partition_count cannot be combined with shopper_id")

@@ -28,6 +28,8 @@ const (
 	// maxPageBytes bounds the encoded size of a page's elements, so that the response with its
 	// page token has at most 3 MiB. gRPC clients accept 4 MiB by default.
 	maxPageBytes = 3<<20 - 4<<10
+	// maxTagAndLengthSize is what an element's field adds to its encoding.
+	maxTagAndLengthSize = 4
 	// A page ends early after this much work.
 	maxScannedRowCount = 200_000
 	maxScanDuration    = 3 * time.Second
@@ -137,7 +139,6 @@ func listPage[T any](r *Reader, request pageRequest, l listing[T], done func(pag
 	l.clusterID = r.Metadata.GetClusterID()
 	p := &pager[T]{
 		listing: l, reader: r, done: done, cursor: l.start,
-		pageSize:   min(cmp.Or(int(request.GetPageSize()), defaultPageSize), jorvikv1.MaxBatchSize),
 		snapshotTS: keyspace.Timestamp(request.GetSnapshotTs()),
 		deadline:   r.Runtime.Now() + maxScanDuration,
 	}
@@ -188,9 +189,16 @@ func GetPartitionHashes(request partitionRequest) (keyspace.Range, error) {
 	return keyspace.Range{Start: index << 32 / count, End: (index + 1) << 32 / count}, nil
 }
 
+func getPageSize(request pageRequest) (int, error) {
+	if request.GetPageSize() < 0 {
+		return 0, apierror.NewInvalidError("page_size is %d; the minimum is 0", request.GetPageSize())
+	}
+	return min(cmp.Or(int(request.GetPageSize()), defaultPageSize), jorvikv1.MaxBatchSize), nil
+}
+
 func (p *pager[T]) applyRequest(request pageRequest) (err error) {
-	if p.pageSize < 0 {
-		return apierror.NewInvalidError("page_size is %d; the minimum is 0", p.pageSize)
+	if p.pageSize, err = getPageSize(request); err != nil {
+		return err
 	}
 	if p.hashes, err = GetPartitionHashes(request); err != nil {
 		return err
@@ -265,7 +273,6 @@ func (p *pager[T]) consumeRows(rows []kv.Row) (isFull bool, err error) {
 
 // measureElement bounds the size of element, which starts at row, in a response.
 func measureElement[T any](element T, row kv.Row) int {
-	const maxTagAndLengthSize = 4
 	if message, isMessage := any(element).(interface{ SizeVT() int }); isMessage {
 		return max(EstimateResponseSize(row), maxTagAndLengthSize+message.SizeVT())
 	}

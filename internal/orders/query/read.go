@@ -83,6 +83,12 @@ func (r *Reader) GetOrder(request *jorvikv1.GetOrderRequest, done func(*jorvikv1
 	readOne(r, "order_id", request.OrderId, read, (*jorvikv1.ReadSnapshotResponse).GetOrders, done)
 }
 
+// GetAccount implements CatalogService.GetAccount.
+func (r *Reader) GetAccount(request *jorvikv1.GetAccountRequest, done func(*jorvikv1.Account, error)) {
+	read := &jorvikv1.ReadSnapshotRequest{SnapshotTs: request.SnapshotTs, ShopperIds: []string{request.ShopperId}}
+	readOne(r, "shopper_id", request.ShopperId, read, (*jorvikv1.ReadSnapshotResponse).GetAccounts, done)
+}
+
 // GetItem implements CatalogService.GetItem.
 func (r *Reader) GetItem(request *jorvikv1.GetItemRequest, done func(*jorvikv1.Item, error)) {
 	if err := validateItemRequest(request); err != nil {

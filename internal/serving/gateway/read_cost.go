@@ -25,6 +25,9 @@ func estimateReadCost[Request any](request Request) int64 {
 	case *jorvikv1.ReadSnapshotRequest:
 		return budget.StoredOrderCost * int64(len(request.OrderIds))
 	case *jorvikv1.ListOrdersRequest:
+		if request.NewestFirst { // It holds a page while it reads another, which is at most as long.
+			return budget.StoredOrderCost*getPageSize(request) + min(budget.StoredOrderCost*getPageSize(request), budget.MaxPageCost)
+		}
 		if request.ShopperId != "" { // All orders of a page of holds are read before the page is cut.
 			return budget.StoredOrderCost * getPageSize(request)
 		}

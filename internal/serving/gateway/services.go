@@ -140,6 +140,10 @@ func (s catalogServer) ListItems(ctx context.Context, request *jorvikv1.ListItem
 	return invokePagedRead(ctx, s.Gateway, security.RoleStock, s.orders.ListItems, request)
 }
 
+func (s catalogServer) GetAccount(ctx context.Context, request *jorvikv1.GetAccountRequest) (*jorvikv1.Account, error) {
+	return invokeRead(ctx, s.Gateway, security.RoleRead, s.orders.GetAccount, request)
+}
+
 func (s catalogServer) ListAccounts(ctx context.Context, request *jorvikv1.ListAccountsRequest) (*jorvikv1.ListAccountsResponse, error) {
 	return invokePagedRead(ctx, s.Gateway, security.RoleRead, s.orders.ListAccounts, request)
 }

@@ -57,6 +57,11 @@ func (s *Store) GetOrder(_ context.Context, request *jorvikv1.GetOrderRequest) (
 	return getRow(s, s.orders, request.OrderId, request.SnapshotTs)
 }
 
+// GetAccount implements CatalogService.
+func (s *Store) GetAccount(_ context.Context, request *jorvikv1.GetAccountRequest) (*jorvikv1.Account, error) {
+	return getRow(s, s.accounts, request.ShopperId, request.SnapshotTs)
+}
+
 // GetItem implements CatalogService.
 func (s *Store) GetItem(_ context.Context, request *jorvikv1.GetItemRequest) (*jorvikv1.Item, error) {
 	return getRow(s, s.items, request.ItemId, request.SnapshotTs)

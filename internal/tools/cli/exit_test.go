@@ -67,6 +67,9 @@ func TestRepeatedFlagDropsNoValue(t *testing.T) {
 	for _, commandLine := range []string{
 		"export orders --state held --state captured",
 		"order list --shopper-id alice --shopper-id bob",
+		"order list --newest-first",
+		"status --nodes 4",
+		"status --wait-balanced --wait-timeout 0s",
 		"item adjust --request-id r --delta 1 --item-id rug --item-id vase",
 		"order cancel --order-id 1 --order-id 2",
 		"order refund --request-id r --order-id 1 --item rug --item vase --amount 1 --amount 2",

@@ -18,8 +18,8 @@ func newOrderListCommand() *cobra.Command {
 	cmd := newClientCommand(&cobra.Command{
 		Use:   "list",
 		Short: "List committed orders",
-		Long:  "List committed orders of one snapshot, in no particular order. For all of them, use `jorvik export orders`.",
-		Example: `  jorvik order list --shopper-id alice
+		Long:  "List committed orders of one snapshot, in no particular order without --newest-first. For all of them, use `jorvik export orders`.",
+		Example: `  jorvik order list --shopper-id alice --newest-first
   jorvik order list --item-id lamp --state held --limit 20`,
 		Args: cobra.NoArgs,
 	}, func(cmd *cobra.Command, store *client.Client, flags *clientFlags) error {
@@ -45,6 +45,13 @@ func newOrderListCommand() *cobra.Command {
 		return flags.writeResult(cmd, result, text.String())
 	})
 	addOrderFilterFlags(cmd, filter)
+	cmd.Flags().BoolVar(&filter.NewestFirst, "newest-first", false, "sort by the time of placement; needs --shopper-id")
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		if filter.NewestFirst && filter.ShopperID == "" {
+			return newUsageError("--newest-first needs --shopper-id")
+		}
+		return nil
+	}
 	cmd.Flags().UintVar(&limit, "limit", 1000, "list at most `N` orders")
 	return cmd
 }

@@ -53,6 +53,8 @@ func TestOrderLifecycle(t *testing.T) {
 	}
 	assert.Len(t, decodeJSON[orderList](t, s.run(0, "order list --shopper-id @alice --json")).Orders, 2)
 	assert.Contains(t, s.run(0, "order list --shopper-id @alice --limit 1").stderr, "more than 1 orders match")
+	newest := decodeJSON[orderList](t, s.run(0, "order list --shopper-id @alice --newest-first --json")).Orders
+	assert.Regexp(t, "4$", newest[0].OrderID)
 	captured := decodeJSON[orderList](t, s.run(0, "order list --item-id @lamp --state captured --json")).Orders
 	require.Len(t, captured, 1)
 	assert.Equal(t, s.expand("@4"), captured[0].OrderID)
