@@ -49,7 +49,7 @@ from the oracle's leader in random bursts. Each figure is one run, on a machine 
 That misses the goal of 1.25 times the healthy p99. With three servers, the other two take all leaderships and every commit needs both.
 On the shared disk the former detector was as quick, at 1.0 to 1.8 s, so these runs do not reproduce its failure on 90 machines.
 
-No leadership moved, before or now, when all three lost 30%, at 130,000 orders/s against a capacity of about 95,000, or when six servers on four shared vCPUs were offered twice their capacity.
+No leadership moved, before or now, when all three lost 30%, at 65,000 and 130,000 orders/s against a capacity of 65,000 to 95,000, or when six servers on four shared vCPUs were offered twice their capacity.
 So they do not reproduce the nine servers' elections either. Only `TestBurstsOfWorkRaiseNoSuspicion` and the other traces in `health` show that difference, and a run on separate machines has yet to confirm it.
 
 ## Gateways
