@@ -101,7 +101,7 @@ Objects are compressed with S2, as the log is.
 
 `TestRestoresMatchTheRecordedSale` runs the simulation's random faults beside a backup whose destination fails too. It restores three times into other clusters, under
 crashes and an interruption, and gives the restored lists to the history's checker as reads of the source. `TestContinuousBackupSurvivesTheLossOfEveryServer` does the same with real processes and SeaweedFS.
-660 seeds of the first passed. `go test ./test/mutation -run Backup -backup` weakens nine rules, and a test fails for each.
+760 seeds of the first passed. `go test ./test/mutation -run Backup -backup` weakens nine rules, and a test fails for each.
 A new SeaweedFS takes one write and then delays the next for 15 s, which first looked like a hang in `backup start`.
 
 Changed tests: `TestReceiptsOfShuffledRowsAreCompleteOnlyWithTheLastCall` in `orders/restore` calls `scanReceipts`, which replaced `readReceipts`. In `test/fault`, `checkHistory` returns the history.

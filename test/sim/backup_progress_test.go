@@ -25,6 +25,9 @@ const maxBackupLag = 10 * time.Second
 
 // runWithBackup runs a sale of duration beside a backup, whose destination starts healthy, and calls run.
 func runWithBackup(t *testing.T, duration time.Duration, tune func(*scenario), run func(*injector, *backedUpSale)) *backedUpSale {
+	if quickSeedCount < coverageSeedCount {
+		t.Skip("a run has one thread, and the random seeds cover the state that runs share")
+	}
 	sale, settings := &backedUpSale{destination: newDestination(1)}, quietScenario
 	settings.serverCount, settings.usesMemoryEngine, settings.backups = 4, false, sale.destination.getSettings()
 	settings.itemCount, settings.shopperCount, settings.couponCount, settings.maxStock, settings.maxBalance = 3, 10, 10, 100, 1000
