@@ -100,7 +100,7 @@ func (p *planner) isUsefulTarget(shard *shardState, target *nodeState) bool {
 	})
 }
 
-// planTransfer hands leadership to the least loaded voter. The metadata leader
+// planTransfer hands leadership to a better voter. The metadata leader
 // stays, because a new one postpones garbage collection.
 func (p *planner) planTransfer(shard *shardState) {
 	index := slices.IndexFunc(shard.voters, func(m member) bool { return m.Address == shard.Leader })
@@ -116,10 +116,11 @@ func (p *planner) planTransfer(shard *shardState) {
 	if candidates = slices.DeleteFunc(candidates, func(m member) bool { return !shard.canUse(m.node) }); len(candidates) == 0 {
 		return
 	}
-	target := slices.MinFunc(candidates, func(a, b member) int {
-		return cmp.Or(compareLoads(&a.node.leaders, &b.node.leaders, shard, 0), cmp.Compare(a.node.leaders.count, b.node.leaders.count))
-	})
-	if isImprovement(&shard.voters[index].node.leaders, &target.node.leaders, shard, leaderCountThreshold) {
+	chooseLeader := chooseSpreadLeader
+	if p.activeNodeCount >= minGatheringNodeCount {
+		chooseLeader = p.chooseGatheredLeader
+	}
+	if target := chooseLeader(shard, shard.voters[index], candidates); target.Address != shard.Leader {
 		p.addStep(shard, replica.TransferLeadership, target.NodeID, target.Address).IsBalancing = true
 	}
 }

@@ -5,7 +5,8 @@
 //
 // Keys are hashed, so a shard's load is taken to be the width of its range. Every
 // balancing step improves, in this order, a shard's zone count, the sum of squared
-// loads in one table, or the sum of squared counts. Balancing therefore ends.
+// loads in one table, or the sum of squared counts. A large cluster instead gathers its leaders on
+// fewer nodes, which raises that sum up to a limit. Balancing therefore ends.
 package placement
 
 import (

@@ -36,6 +36,8 @@ func NewLayout(nodes []Node, tables []TableSpec) []keyspace.Descriptor {
 	for i := range cluster.Nodes {
 		cluster.Nodes[i].Health = Stable
 	}
+	metaGroup := NewMetaDescriptor(nodes)
+	cluster.Shards = []Shard{{Descriptor: metaGroup, Leader: metaGroup.Replicas[0].Address}}
 	for _, spec := range tables {
 		alike := slices.DeleteFunc(slices.Clone(tables), func(other TableSpec) bool { return other.ShardsPerNode != spec.ShardsPerNode })
 		shardCount, keys := spec.getShardCount(len(nodes)), spec.Table.Range()
@@ -45,15 +47,15 @@ func NewLayout(nodes []Node, tables []TableSpec) []keyspace.Descriptor {
 		for i := range shardCount {
 			// The offset per table interleaves tables that have fewer shards than nodes.
 			leaderIndex := (i*len(alike) + slices.Index(alike, spec)) * len(nodes) / (shardCount * len(alike))
-			id := keyspace.MetaShardID + 1 + keyspace.ShardID(len(cluster.Shards))
+			id := keyspace.MetaShardID + keyspace.ShardID(len(cluster.Shards))
 			descriptor := newDescriptor(id, keyspace.Range{Start: getBoundary(i), End: getBoundary(i + 1)}, getCopyset(cluster.Nodes, leaderIndex))
 			cluster.Shards = append(cluster.Shards, Shard{Descriptor: descriptor, Leader: descriptor.Replicas[0].Address})
 		}
 	}
 	cluster.converge(maxLayoutRounds)
 
-	descriptors := make([]keyspace.Descriptor, len(cluster.Shards))
-	for i, shard := range cluster.Shards {
+	descriptors := make([]keyspace.Descriptor, len(cluster.Shards)-1)
+	for i, shard := range cluster.Shards[1:] {
 		var members []Node
 		for _, r := range shard.Replicas {
 			members = append(members, Node{ID: r.NodeID, Address: r.Address})

@@ -40,7 +40,8 @@ type nodeState struct {
 	learnerCount      int
 	peers             map[*nodeState]bool
 	// isBusy reports unfinished work, during which the node's load is uncertain.
-	isBusy bool
+	isBusy         bool
+	isOracleLeader bool
 }
 
 type shardState struct {
@@ -167,6 +168,7 @@ func (p *planner) addShard(shard Shard, nodesByAddress map[keyspace.Address]*nod
 	for _, m := range members {
 		m.node.isBusy = m.node.isBusy || isMoving
 		if shard.ID == keyspace.MetaShardID {
+			m.node.isOracleLeader = m.Address == shard.Leader
 			continue
 		}
 		m.node.replicas.add(state)

@@ -115,7 +115,11 @@ func TestLayoutIsBalancedAndNeedsNoSteps(t *testing.T) {
 				cluster := newCluster(nodeCount, zoneCount)
 				requireHealthy(t, cluster)
 				require.Empty(t, Plan(*cluster))
-				require.LessOrEqual(t, getSpread(countByNode(cluster, isLeader)), 2)
+				if leaderCounts := countByNode(cluster, isLeader); nodeCount < minGatheringNodeCount {
+					require.LessOrEqual(t, getSpread(leaderCounts), 2)
+				} else {
+					require.LessOrEqual(t, slices.Max(leaderCounts), ReplicationFactor*len(cluster.Shards)/nodeCount+1)
+				}
 				require.LessOrEqual(t, len(cluster.Shards), 1+4*maxShardsForNodeCount+50)
 			})
 		}
@@ -130,17 +134,6 @@ func TestLayoutGivesEachNodeOneLeaderPerTableAndTwoPeers(t *testing.T) {
 	}
 	for _, node := range newPlanner(*cluster).nodes {
 		require.Len(t, node.peers, ReplicationFactor, "the peers include the node itself")
-	}
-}
-
-func TestLargeLayoutGivesEachNodeOneBusyShardToLead(t *testing.T) {
-	for _, zoneCount := range []int{1, 3} {
-		cluster := newCluster(90, zoneCount)
-		counts := countByNode(cluster, func(s Shard, r keyspace.Replica) bool { return s.Range.Start.Table() <= 4 && isLeader(s, r) })
-		require.ElementsMatch(t, append(slices.Repeat([]int{1}, 88), 0, 0), counts)
-		for _, node := range newPlanner(*cluster).nodes {
-			require.LessOrEqual(t, len(node.peers), ReplicationFactor)
-		}
 	}
 }
 
