@@ -91,6 +91,9 @@ func (c *Call) BeginWork(readCost int64) error {
 	return c.Resize(c, c.FixedCost+c.requestCost+readCost, memoryTimeout)
 }
 
+// MarkAsPage makes the call yield memory to those that are not listings. It precedes BeginWork.
+func (c *Call) MarkAsPage() { c.isPage = true }
+
 // NewReply returns an empty reservation for one reply of the call.
 func (c *Call) NewReply() Reservation { return Reservation{Owner: c.Owner, Budget: c.Budget} }
 

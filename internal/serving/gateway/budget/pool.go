@@ -26,6 +26,9 @@ const (
 	// The calls of ClassPublic may hold 1/PublicShare of the capacity.
 	PublicShare = 16
 
+	// The pages that wait for memory may hold 1/pageWaiterShare of the capacity on one connection.
+	pageWaiterShare = 64
+
 	minRetryDelay, maxRetryDelay = time.Millisecond, 32 * time.Millisecond
 )
 
@@ -90,6 +93,9 @@ type ConnectionBudget struct {
 	Evict func()
 	// retryTurn lets one waiting request at a time poll the pool, in order of arrival.
 	retryTurn *semaphore.Weighted
+	// Pages have their own turn, and pageWaiterCount of them wait. A slow disk must not delay the connection's orders.
+	pageTurn        *semaphore.Weighted
+	pageWaiterCount atomic.Int64
 
 	// mutex guards the fields below it, and those of the budget's reservations.
 	mutex               sync.Mutex
@@ -101,7 +107,8 @@ type ConnectionBudget struct {
 
 // OpenConnectionBudget returns an empty budget. evict closes its connection, and must not block.
 func (p *Pool) OpenConnectionBudget(evict func()) *ConnectionBudget {
-	a := &ConnectionBudget{pool: p, Evict: evict, retryTurn: semaphore.NewWeighted(1), waitStarts: map[*Reservation]int64{}}
+	a := &ConnectionBudget{pool: p, Evict: evict, waitStarts: map[*Reservation]int64{}}
+	a.retryTurn, a.pageTurn = semaphore.NewWeighted(1), semaphore.NewWeighted(1)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.budgets[a] = struct{}{}
@@ -185,8 +192,10 @@ type Reservation struct {
 	IsHealthCheck bool
 	// needsFullMargin is for memory that grows in small steps, which could otherwise take the memory of small requests.
 	needsFullMargin bool
-	isQueuedReply   bool
-	size            int64
+	// isPage is for the rows of a listing. It implies needsFullMargin.
+	isPage        bool
+	isQueuedReply bool
+	size          int64
 	// OpenCount, unless it is nil, is decremented by the release.
 	openCount *atomic.Int64
 }
@@ -241,7 +250,7 @@ func (r *Reservation) computeMaxUsedBytes(growth int64) int64 {
 	margin := pool.Capacity / MarginShare
 	if r.IsHealthCheck {
 		margin = growth - pool.Capacity/healthShare
-	} else if !r.needsFullMargin {
+	} else if !r.needsFullMargin && !r.isPage {
 		margin = min(marginFactor*growth, margin)
 	}
 	if r.Class == ClassReader && !r.IsHealthCheck {
@@ -257,13 +266,21 @@ func (r *Reservation) Resize(ctx context.Context, size int64, timeout time.Durat
 		return nil
 	}
 	r.EndClientWait()
+	turn := r.Budget.retryTurn
+	if r.isPage {
+		defer r.Budget.pageWaiterCount.Add(-1)
+		if turn = r.Budget.pageTurn; r.Budget.pageWaiterCount.Add(1)*CallCost > r.Budget.pool.Capacity/pageWaiterShare {
+			refusedCalls.Inc()
+			return ErrNoMemory
+		}
+	}
 	if timeout > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeoutCause(ctx, timeout, ErrNoMemory)
 		defer cancel()
 	}
-	if r.Budget.retryTurn.Acquire(ctx, 1) == nil {
-		defer r.Budget.retryTurn.Release(1)
+	if turn.Acquire(ctx, 1) == nil {
+		defer turn.Release(1)
 		defer r.Budget.pool.oversizedGrantQueue.addWaiter(r)()
 		for delay := minRetryDelay; ctx.Err() == nil; delay = min(2*delay, maxRetryDelay) {
 			if r.TryResize(size) {

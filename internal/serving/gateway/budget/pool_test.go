@@ -137,3 +137,27 @@ func TestReadersLeaveAQuarterOfThePool(t *testing.T) {
 	require.InDelta(t, testCapacity*3/4, pool.usedBytes.Load(), testCapacity/100)
 	require.True(t, (&Reservation{Budget: pool.OpenConnectionBudget(nil)}).TryResize(testCapacity/16))
 }
+
+func TestPagesThatNeverFinishDelayNoOrderOfTheirConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const capacity, pageCount = 1 << 30, 10_000
+		connection := &Connection{Budget: NewPool(capacity).OpenConnectionBudget(nil)}
+		for range pageCount {
+			go func() {
+				var page Call
+				if page.Open(t.Context(), connection, CallCost, 0) == nil {
+					if page.MarkAsPage(); page.BeginWork(100*StoredOrderCost) != nil {
+						page.Release()
+					}
+				}
+			}()
+			synctest.Wait()
+		}
+		startedAt := time.Now()
+		for range 10 {
+			require.NoError(t, (&Reservation{Budget: connection.Budget}).Resize(t.Context(), 1000*OrderCost, time.Minute))
+		}
+		require.Zero(t, time.Since(startedAt))
+		time.Sleep(2 * memoryTimeout)
+	})
+}
