@@ -101,6 +101,7 @@ of its day; [docs/](../docs/) describes today's. [bugs/](bugs/) has one report f
 - [Measuring a whole sale](sale-workloads.md)
 - [Where the time goes in a whole sale](where-the-time-goes.md)
 - [The batch path](batch-path.md)
+- [Leaders on a third of a large cluster's nodes](gathered-leaders.md)
 - [The gateway's write path on batches](gateway-batches.md)
 - [The CPU cost of an order](cache-misses.md)
 - [The waits that are not the protocol's](round-trips.md)

@@ -85,22 +85,47 @@ no more, so a gateway's loops may be the limit before the machine is. We have no
   leaders paid before. They are needed for a full disk and for a failover, not for speed on an empty store.
 - **A benchmark of the shard alone** (`BenchmarkShard`) overstates allocations, because its heap has no huge pages.
 
+## Step 2: fewer keys, and fewer page walks
+
+Each row adds one change, on five cores of a machine whose load average was about 50. A run has 11 s of `zipf` with 3 million shoppers, three servers and one gateway, without a PGO profile.
+CPU per order differed by up to 5% between equal runs, so most rows give a stage's share of the servers' profile. The gateway's changes are in their own file.
+
+| Change | Before | After | Runs |
+|---|---|---|---|
+| The balance's lock writes the hold: four keys instead of five | Gateway 10.4 µs; servers 37.1 | 9.5; 36.7 | One each, at 80,000/s |
+| A resident row and its index share a bucket of 1 KiB | Resident rows 10.7% | 7.0%; 49 bytes a key instead of 46 | One each |
+| Followers apply 128 KiB of proposals together; locks' bytes are in reused pages | Apply 24.1%; allocation 6.1% | 22.8%; 4.1% | One each; the second has other changes too |
+| A leader's lock takes 128 bytes instead of 248; every prefetch is in a short loop | Evaluation 20.8%, 20.0% | 18.1%, 19.1% | Two alternating, at 130,000/s on one shard a table |
+| A popular counter gets one record for the entries that apply together; a leader does not decompress its own entry | Apply and checkpoints 47.1%, 46.3% | 44.4%, 46.9% | The same. **Within the noise.** It stays because a read then visits fewer records. |
+
+### Wrong guesses
+
+- **"A prefetch is free."** The first version of the buckets prefetched each key's bucket when its commit was applied, and cost 360 ns a key, more than before. A prefetch that misses the TLB
+  seems to hold the processor until the page walk ends, which is long in a virtual machine. The same prefetches in a loop that does nothing else cost about 55 ns each.
+- **"The table of segments stays in the cache."** With 8,192 segments it then cost more than the buckets. Anything that was last used a few milliseconds ago is a miss.
+- **"A benchmark of the table shows the gain."** `BenchmarkUpdate` takes 115 ns a key with either table, because its page tables stay in the cache.
+- **"The hold is a fifth of the cost."** It was a fifth of the keys, but it is still a cell on three replicas, and its lock had read nothing.
+- **"Followers' locks are cold."** They were, but applying them is mostly instructions: about 1.8 µs an order on each replica, and no function has a tenth of that.
+
+### Tests that changed
+
+- The directories that `test/format` writes with today's code have one lock fewer for each order. The released fixtures keep their counts.
+- `TestKeysWithEqualHashesStayApart` is now about equal positions, which select the bucket. The table's tests use larger budgets, so that they still have several segments.
+- The mutation of summed deltas has new source text.
+
 ## What is left
 
-Three servers and a gateway at 110,000/s on six busy cores, in µs an order from one profile. Gains are estimates.
+The servers' profile after step 2, at 130,000/s on one shard a table, when they took 22 µs an order:
 
-| Stage | Now | Change | Goal |
-|---|---|---|---|
-| Gateway | 10.0 | Requests by section and not by key; results encoded from the request's bytes; fewer copies of a message | 3.5 |
-| Leader: decode, evaluate, reply, commit | 5.2 | The hold as a part of the balance's lock (a fifth of all keys); one cache line for an uncontended lock and its row | 2.5 |
-| S2 | 1.9 | Leave out what the format can derive: a key's hash, and a primary that the key or the value repeats | 0.8 |
-| Apply on three replicas | 3.6 | The write buffer refers to the entry's bytes, and a commit only appends a locator | 1.5 |
-| Resident rows | 2.1 | One cache miss a key instead of three; no compaction while coupons are redeemed | 1.0 |
-| Checkpoints | 3.7 | See [storage-format-4.md](storage-format-4.md) | 2.0 |
-| Raft, log and sockets, without the kernel | 3.0 | Reused buffers; one copy of an entry between the socket and the log | 1.5 |
-| Kernel, and the heap's growth | 10.7 | Falls with the rate, to about 4 at 450,000/s. Fewer rounds, and buffers that are reused. | 3.0 |
+| Stage | Share | What could remove it |
+|---|---|---|
+| Apply, on three replicas | 25% | Followers that neither apply nor write checkpoints, and copy the leader's segments. With the next row that saves about 4 µs (calculated). A new leader would first replay up to 160 ms of entries, which the failover's 200 ms do not allow. |
+| Checkpoints | 21% | See [history-cost.md](history-cost.md). |
+| Evaluation | 19% | No row for a key with one lock; a leader that changes its state directly, and undoes that when it is deposed |
+| Sockets, the log and Raft | 20% | They fall with the rate. See [cost-of-a-round.md](cost-of-a-round.md). |
+| Packing entries | 5% | It buys the target for disk bytes. |
 
-The goals add up to 16 µs. That would allow 1,000,000 orders/s on 32 cores, and would still miss 12.
+No stage is large, and each of those changes is worth 1 to 4 µs. We know no way from here to 12 µs that keeps three equal replicas and a lock for each key.
 
 ## Formats for the later work
 
@@ -109,9 +134,7 @@ The goals add up to 16 µs. That would allow 1,000,000 orders/s on 32 cores, and
 | S35, a rejection in one round | A logged failure is a lock with a flag in the unused upper half of its flags byte, followed by its status. It has a slot, moves with its key, and blocks nothing. The primary's lock names its first key by index. |
 | Fast capture | No change. `expected` is not logged, so a capture may later compare `commit_ts` instead of the record. |
 | S36, hints | A `kv.CommitList` under another operation; nothing is logged. |
-| The hold in the balance's lock | A flag in the mutation's kind byte, and a suffix and value after the delta. The stored cells stay as they are. |
 | Shortfall; blocked accounts; revoked coupons | A signed counter, a gate on the balance, and a coupon's value. All three are resident as they are. |
-| The log as the value store | Not built. A replica would keep 210 bytes an order instead of about 125, or write them again later. Without merges during a sale the two writes take about 1,000 bytes. |
 
 ## Tests that changed
 
