@@ -58,6 +58,15 @@ Each was replayed on the code on which it had failed, and again with only the ch
 `TestOpenDeletesWhatACrashLeft` is now `TestFirstCheckpointDeletesWhatACrashLeft`, and requires the same files after one checkpoint.
 The three changes to the simulation have no scripted test.
 
-## The long model
+## Long runs after those changes
 
-The long recovery model has finished 110 of its 116 cases without a violation, in several runs. These did not finish in time: `decommission_addition_metadata`, `run_copy_and_command_cold_starts`, `two_of_four_declared`, `walks_4_voters`, `walks_5_voters`, `walks_5_voters_cold_starts`.
+No seed failed: 5,000 from 30100000 on a6a4010, 1,500 from 30200000 on 8581fcc, and 1,500 from 30300000 on 60845fc.
+
+The long recovery model has finished all its 116 cases without a violation, in several runs. The last six ran on 069a459, and took 2.5 CPU hours.
+
+| Case | States | Search |
+|---|---|---|
+| `decommission_addition_metadata` | 5 million | Complete to depth 24 |
+| `run_copy_and_command_cold_starts` | 5 million | Complete to depth 11 |
+| `two_of_four_declared` | 5 million | Complete to depth 10 |
+| `walks_4_voters`, `walks_5_voters`, `walks_5_voters_cold_starts` | 2.1 to 2.3 million each | Random walks |
