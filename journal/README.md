@@ -40,6 +40,7 @@ of its day; [docs/](../docs/) describes today's. [bugs/](bugs/) has one report f
 - [The gateway's share of an order](gateway.md)
 - [OpenAPI 3](openapi.md)
 - [What a token grants, and when it stops](tokens.md)
+- [A shopper's newest orders](newest-first.md)
 
 ## Overload
 
@@ -67,6 +68,7 @@ of its day; [docs/](../docs/) describes today's. [bugs/](bugs/) has one report f
 - [Replication without mixed versions](replication-without-mixed-versions.md)
 - [The operator names the cluster (S31)](configured-cluster-id.md)
 - [Crashes and SIGHUP](signals-and-crashes.md)
+- [Slow orders, balance and the status page](operator-signals.md)
 - [Transport between processes](transport.md)
 - [Who is at the other end of a connection](connection-identity.md)
 

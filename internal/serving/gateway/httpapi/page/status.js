@@ -267,5 +267,5 @@ async function pollSource(name, refresh, getDelay) {
 pollSource("traffic", refreshTraffic, () => 500);
 pollSource("item", refreshItems, () => 1000);
 // The status of a large cluster takes longer, and is requested less often.
-pollSource("cluster", refreshCluster, (duration) => Math.min(Math.max(10 * duration, 500), 2000));
+pollSource("cluster", refreshCluster, (duration) => Math.min(Math.max(5 * duration, 250), 2000));
 setInterval(renderResults, 100);
