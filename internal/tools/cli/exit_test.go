@@ -67,9 +67,6 @@ func TestRepeatedFlagDropsNoValue(t *testing.T) {
 	for _, commandLine := range []string{
 		"export orders --state held --state captured",
 		"order list --shopper-id alice --shopper-id bob",
-		"order list --newest-first",
-		"status --nodes 4",
-		"status --wait-balanced --wait-timeout 0s",
 		"item adjust --request-id r --delta 1 --item-id rug --item-id vase",
 		"order cancel --order-id 1 --order-id 2",
 		"order refund --request-id r --order-id 1 --item rug --item vase --amount 1 --amount 2",
@@ -77,5 +74,15 @@ func TestRepeatedFlagDropsNoValue(t *testing.T) {
 		result := shell{t: t, address: freeporttest.ReserveAddress(t)}.run(2, commandLine+" --timeout 1s --timeout 10ms")
 		fields := strings.Fields(commandLine)
 		assert.Contains(t, result.stderr, fields[len(fields)-2]+`" flag: the flag takes one value`)
+	}
+}
+
+func TestInvalidWaitOrSortFlagIsAUsageError(t *testing.T) {
+	for commandLine, expected := range map[string]string{
+		"order list --newest-first":                "needs --shopper-id",
+		"status --nodes 4":                         "need --wait-balanced",
+		"status --wait-balanced --wait-timeout 0s": "must be positive",
+	} {
+		assert.Contains(t, shell{t: t, address: freeporttest.ReserveAddress(t)}.run(2, commandLine).stderr, expected)
 	}
 }
