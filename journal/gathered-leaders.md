@@ -29,7 +29,7 @@ The leading nodes are chosen by their number of leaderships and by a hash, and n
 
 ## Costs
 
-- A leading node uses 2.2 of its 4 cores, and a follower 0.9. **Nothing has run above 250,000/s with this layout**, so the earlier loss at 1,200,000/s may remain.
+- A leading node uses 2.2 of its 4 cores, and a follower 0.9. At 2,800,000 placements a second the leading nodes saturated while the others had 1.6 idle cores ([the runs](where-the-time-goes.md)). **The two layouts were not compared above 250,000/s**, and the earlier loss at the peak probably remains. We chose for the sale.
 - A slow or failed leading node affects three shards, not one. The other two thirds affect none.
 - Reads of history come from a third of the disks.
 

@@ -280,3 +280,143 @@ Cost, with the sale's other calls.
 - The oracle's clients now share a budget, busy nodes start fewer rounds, leaderships leave servers whose CPU is stolen, and cached items wait for no lock.
   A simulation has no cost for a packet and no stolen CPU. What is the whole sale's tail on 90 servers now, and what sets it?
 - Do nine servers with 20 GB each now have the CPU and the memory for the whole sale?
+- With the leaders on 30 of 90 servers, what does the whole sale take with its real holds, and what is lost at 1,200,000 and 3,000,000 placements a second?
+
+## 2027-01-10: after the second step
+
+All are single runs at 250,000 attempts/s with 30 million shoppers, without faults. None had a wrong answer, and none passes.
+
+| Run | Orders | Refused | Captures | Fresh reads | Stale reads | Lists | Feed | Oracle | Floor; idle |
+|---|---|---|---|---|---|---|---|---|---|
+| 9. 90 empty servers, 16 gateways, 100 s, 1dde8e8 | 32 / 518 | 0.05%, at a gateway that lost 5.3 of 8 cores | 78 / 508 | 179 / 664 | 1.8 / 786 | 71 / 569 | 365 / 881 | 16 / 158 | 7.1 / 49; 5.8 / 24 |
+| 10. The same with [gathered leaders](gathered-leaders.md), 120 s, 1e2a6e3 | **27 / 148** | 0 | 68 / 264 | 136 / 362 | 1.6 / 276 | 54 / 266 | 188 / 498 | 12 / 60 | 7 / 46; 6.2 / 21 |
+| 11. 9 empty servers, 8 gateways, 85 s, about 15657e3 | **27 / 93** | 0 | 55 / 141 | 116 / 301 | 1.4 / 187 | 57 / 139 | 123 / 330 | 21 / 60 | 6.2 / 28; 6.1 / 20 |
+| 12. 9 servers with 20 GB each and cold caches, 100 s, 1dde8e8 | miss | 89% unsent | 291 / 958 | 365 / 1,237 | 10 / 2,089 | 10,945 / miss | 68,157 / 108,003 | 20 / 128 | 6.7 / 46; 5.4 / 16 |
+| 13. 9 empty servers on busy hosts, 25 s after a restart, short holds, 5 of 6 workers | 159 / miss | 19% | 627 / miss | 864 / 2,474 | 1,147 / 3,064 | 1,237 / miss | 1,065 / 11,534 | 34 / 111 | 8.4 / 48; 6.3 / 21 |
+
+- **On 90 servers the last machines are gateways whose hosts withheld 3 to 5 of 8 cores.** The worker shares that machine, so its own stalls count too. The median gateway's p99 was 77 in run 10,
+  where two bare round trips took 24. An order waits for the slowest of four shards and the oracle.
+- **The median is four times the floor.** A prewrite takes 15 ms, of which its Raft round takes 5.7. Leading servers and gateways spend twice as much in the kernel as in their own code, mostly for tunneled packets.
+- **A fresh read takes four to five times an order's time,** because a popular item always has an orphaned or a classic lock. Stale reads wait whenever such a lock outlasts about half of their 200 ms.
+- **Nine empty servers now have the CPU:** 1.3 cores in their own code, 1.3 in the kernel and 1 idle, and they held no election.
+- **Run 12 collapsed after 12 s, because of the lists.** Its 470 million orders took six minutes to load, and gave each shopper 16. A list then reads about 30 blocks from the disk, so 5,000 lists
+  need 150,000 reads a second, and the servers made 46,000. The waiting lists filled their connection's memory, and its order stream waited behind them. Pages now have their own queue; **that fix has not run on full disks**.
+  The lists would still miss. With 2 TB a shopper has 187 orders, and a first page reads 100 of them (calculated). That needs a shopper's orders stored together, or reads from all three replicas.
+  Merges also took a quarter of three servers' CPU once the orders had stopped, and the disks ended 99% full.
+- **In run 13 the leaderships piled up.** The three servers of one copyset each lost 1.3 cores. Two were found degraded, and the third was saturated by all twelve shards.
+
+Placements alone on the cluster of run 10, for 15 s with 1% abandoned: 1,200,000/s took 29 / 109 (the median gateway's p99 was 69). At 2,800,000/s the median was 89 and 1.2% were refused;
+the leading servers had 0.4 to 1.4 idle cores. **Neither was compared with leaders on every node.**
+
+**One machine now keeps the limits of a shortened sale.** On 32 otherwise idle vCPUs, with 6 servers and 3 gateways, 20 s at 250,000/s, 5 million shoppers, 100,000 stale reads a second, payments after 2 to 6 s and holds of 8 s.
+Each figure is a p99, in three alternating runs:
+
+| Build | Orders | Captures | Fresh reads | Stale reads | Lists | Feed | Servers + gateways, µs an attempt |
+|---|---|---|---|---|---|---|---|
+| 069a459 | 705; 109; not recorded | 651; 285; 285 | 320; 202; 223 | 293; 117; 151 | 397; 211; 207 | 5,636; 508; 569 | 110; 105; 106 |
+| 95f2dd5 | **28; 26; 27** | 46; 42; 42 | 84; 73; 76 | 18; 14; 15 | 50; 46; 47 | 124; 119; 120 | 85; 85; 86 |
+
+### Run 10 in full
+
+**whole-sale**, 250,000 attempts/s for 120 s, on 16 gateways with 8 cores and 90 servers with 4 cores, with the reports of 16 of 16 workers. Latencies are in ms.
+
+Attempts: 30,000,000 scheduled, 17,892,252 committed, 3,578,584 sold out, 8,529,164 stock reserved, 149,508 retried unknown.
+An ideal store commits 17,893,389. Of 175 sold-out items it sells 3,748,460 units, and this run sold 3,747,323.
+138 units stayed unsold, of items that rejected an order in the last second.
+
+Calls, and each worker's p99. The floor is two bare TCP round trips to random servers, the least that an order needs.
+
+| Call | Count | Misses | p50 / p99 | Median | 90% | Last |
+|---|---|---|---|---|---|---|
+| orders | 30,000,000 | 149,508 | 27 / 181 | 94 | 309 | 444 (machine 99) |
+| orders without unknown | 29,850,492 | 0 | 27 / 148 | 77 | 224 | 291 (machine 99) |
+| retried orders | 149,508 | 0 | 105 / 455 | 293 | 643 | 676 (machine 94) |
+| cached read | 120,000,000 | 0 | 1.6 / 276 | 161 | 399 | 451 (machine 99) |
+| cancel | 895,224 | 0 | 103 / 391 | 214 | 676 | 680 (machine 101) |
+| capture | 14,314,752 | 0 | 68 / 264 | 209 | 344 | 377 (machine 99) |
+| expiry | 2,682,276 | 0 | 84 / 181 | 181 | 181 | 181 (machine 90) |
+| feed | 35,784,504 | 0 | 188 / 498 | 498 | 498 | 498 (machine 90) |
+| list | 600,000 | 0 | 54 / 266 | 112 | 367 | 412 (machine 99) |
+| order read | 11,995 | 0 | 43 / 185 | 113 | 251 | 301 (machine 99) |
+| stock read | 6,000,000 | 0 | 136 / 362 | 293 | 459 | 510 (machine 99) |
+| *floor, loaded* | 147,061 |  | 7 / 46 | 24 | 74 | 75 (machine 99) |
+| *floor, idle* | 7,345 |  | 6.2 / 21 | 18 | 25 | 26 (machine 94) |
+
+The sale **fails**.
+
+| Measure | Actual | Limit | Result |
+|---|---|---|---|
+| wrong_answers | 0 | ≤ 0 | pass |
+| refused | 0 | ≤ 0 | pass |
+| orders_p99_ms | 148.479 | ≤ 50 | **fail** |
+| worst_second_p99_ms | 552.959 | ≤ 250 | **fail** |
+| stock_read_p99_ms | 362.495 | ≤ 100 | **fail** |
+| list_p99_ms | 266.239 | ≤ 100 | **fail** |
+| cached_read_p99_ms | 276.479 | ≤ 20 | **fail** |
+| capture_p99_ms | 278.527 | ≤ 100 | **fail** |
+| cancel_p99_ms | 409.599 | ≤ 250 | **fail** |
+| feed_p99_ms | 509.951 | ≤ 500 | **fail** |
+| expiry_max_ms | 1,351.68 | ≤ 2,000 | pass |
+| abandoned_retry_p99_ms | 454.655 | ≤ 500 | pass |
+| share_of_ideal_percent | 99.9697 | ≥ 99 | pass |
+
+Stages, from the histograms `jorvik_…_seconds`, and each process's p99.
+
+| Stage | On | A second | p50 / p99 | Median | 90% | Last |
+|---|---|---|---|---|---|---|
+| `gateway_flush_wait` | gateway | 7,979 | 2.6 / 15 | 5.9 | 23 | 24 (machine 99) |
+| `gateway_order_duration` | gateway | 250,355 | 26 / 132 | 80 | 193 | 200 (machine 99) |
+| `gateway_prewrite_duration` | gateway | 7,979 | 15 / 74 | 47 | 95 | 96 (machine 99) |
+| `oracle_request` | gateway | 3,164 | 12 / 60 | 55 | 83 | 84 (machine 99) |
+| `expiry_delay` | server | 12,316 | 125 / 248 | 248 | 248 | 746 (machine 80) |
+| `oracle_request` | server | 2,843 | 17 / 61 | 60 | 62 | 76 (machine 80) |
+| `raftlog_sync_duration` | server | 53,792 | 0.76 / 7.1 | 5.9 | 11 | 28 (machine 26) |
+| `replica_checkpoint_duration` | server | 6.2 | 262 / 968 | 508 | 1,006 | 1,946 (machine 35) |
+| `shard_round_duration` | server | 28,016 | 5.7 / 27 | 24 | 46 | 79 (machine 67) |
+| `shard_round_wait` | server | 8,276 | 1.4 / 5.3 | 5 | 7.4 | 12 (machine 63) |
+
+Machines, while orders were sent.
+
+| Measure | Servers: Median | Servers: 90% | Servers: Last | Gateways: Median | Gateways: 90% | Gateways: Last |
+|---|---|---|---|---|---|---|
+| User, cores | 0.2 | 0.73 | 0.96 (machine 53) | 1.5 | 1.8 | 1.9 (machine 100) |
+| Kernel, cores | 0.72 | 1.4 | 1.6 (machine 53) | 1.7 | 1.8 | 1.8 (machine 100) |
+| Disk wait, cores | 0.3 | 0.41 | 0.59 (machine 10) | 8.3e-05 | 0.00017 | 0.00033 (machine 99) |
+| Steal, cores | 0.43 | 1 | 1.8 (machine 26) | 0.99 | 4.8 | 5 (machine 99) |
+| Idle, cores | 2 | 1.2 | 0.87 (machine 87) | 3.5 | 1.3 | 1.2 (machine 99) |
+| Its process, cores | 0.36 | 0.94 | 1.2 (machine 53) | 1.5 | 1.7 | 1.8 (machine 100) |
+| Its worker, cores | 0 | 0 | 0 (machine 9) | 0.91 | 1 | 1 (machine 100) |
+| Its process, peak MB | 1,058 | 1,249 | 1,411 (machine 39) | 704 | 710 | 712 (machine 91) |
+| Sent, MB/s | 2.5 | 10 | 13 (machine 56) | 13 | 13 | 71 (machine 90) |
+| TCP segments/s | 3,749 | 45,739 | 49,367 (machine 56) | 49,251 | 52,504 | 55,802 (machine 90) |
+| Resent segments/s | 0.1 | 0.54 | 1.4 (machine 59) | 0.058 | 2.7 | 4.6 (machine 99) |
+| Disk writes/s | 2,292 | 2,987 | 5,199 (machine 10) | 0.21 | 0.21 | 0.21 (machine 99) |
+| Disk written, MB/s | 13 | 18 | 31 (machine 10) | 0.00075 | 0.00075 | 0.00075 (machine 99) |
+| Disk read, MB/s | 0.018 | 0.22 | 1.2 (machine 88) | 0.00065 | 0.0023 | 0.0023 (machine 97) |
+
+The last machines, by the p99 of a server's replication or of a worker's orders.
+
+| Machine | p99 | Steal, cores | Idle, cores | Its process, cores | TCP segments/s | Disk written, MB/s | Elections won |
+|---|---|---|---|---|---|---|---|
+| server machine 67 | 79 | 0.6 | 2.2 | 0.37 | 3,924 | 11 | 0 |
+| server machine 63 | 62 | 0.88 | 1.8 | 0.37 | 4,995 | 13 | 3 |
+| server machine 61 | 54 | 0.24 | 2.5 | 0.42 | 11,280 | 17 | 0 |
+| server machine 35 | 48 | 1.2 | 1.2 | 0.57 | 17,451 | 12 | 0 |
+| server machine 15, the median | 0 | 0.27 | 2.8 | 0.33 | 3,570 | 14 | 0 |
+| gateway machine 99 | 291 | 5 | 1.2 | 0.93 | 26,384 | 0.00075 | 0 |
+| gateway machine 94 | 224 | 4.8 | 1.3 | 0.99 | 26,563 | 0.00075 | 0 |
+| gateway machine 101 | 210 | 3.4 | 1.4 | 1.5 | 28,848 | 0.00075 | 0 |
+| gateway machine 93 | 164 | 3 | 1.8 | 1.4 | 35,480 | 0.00075 | 0 |
+| gateway machine 91, the median | 77 | 0.93 | 3.9 | 1.5 | 51,048 | 0.00075 | 0 |
+
+Cost, with the sale's other calls.
+
+| Measure | While orders were sent | With the next 1 s |
+|---|---|---|
+| CPU of servers and gateways, µs per attempt | 286 | 288 |
+| Of that, in the kernel | 116 | 117 |
+| Of that, servers | 193 | 194 |
+| Of that, gateways | 94 | 94 |
+| CPU of workers, µs per attempt | 57 | 57 |
+| Disk bytes per attempt | 2,196 | 2,210 |
+| Disk bytes per committed order | 3,682 | 3,705 |
