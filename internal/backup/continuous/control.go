@@ -1,6 +1,7 @@
 package continuous
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -108,22 +109,28 @@ func claimArchive(ctx context.Context, store objectstore.Store, header *archive.
 	}
 }
 
-// stopBackup first waits for the present to become recoverable.
+// stopBackup first waits for the present to become recoverable. If that times out, it stops and sets Error.
 func (c *coordinator) stopBackup(done statusCallback) {
 	if c.rounds == nil {
 		c.respondWhenSaved(done)
 		return
 	}
-	stop := func() {
+	stop := func(failure string) {
 		c.rounds.cancel()
 		c.rounds, c.record.IsRunning, c.record.Chain = nil, false, chain{}
 		lagGauge.Set(0)
 		c.service.Logger.Info("continuous backup stopped", "url", c.record.URL)
-		c.respondWhenSaved(done)
+		c.saveRecord(c.scope, func() {
+			backup := c.getStatus()
+			backup.Error = failure
+			done(backup, nil)
+		})
 	}
-	within, finish := c.beginControl(stop)
+	within, finish := c.beginControl(func() {
+		stop(cmp.Or(c.rounds.getError(), fmt.Sprintf("the servers did not finish within %v", controlTimeout)))
+	})
 	c.rounds.awaitPresent(within, func() {
 		finish()
-		stop()
+		stop("")
 	})
 }

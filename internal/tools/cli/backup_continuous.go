@@ -80,7 +80,8 @@ func newBackupStopCommand() *cobra.Command {
 		Use:   "stop",
 		Short: "End the continuous backup",
 		Long: `Wait up to 6 s for the changes until now to be written, end the continuous backup, and show which times
-it can restore. It deletes nothing, and is safe to repeat.`,
+it can restore. It exits with 1 if it has ended without the latest changes. It deletes nothing,
+and is safe to repeat.`,
 		Example: "  jorvik backup stop",
 		Args:    cobra.NoArgs,
 	}, func(cmd *cobra.Command, store *client.Client, flags *clientFlags) error {
@@ -88,7 +89,10 @@ it can restore. It deletes nothing, and is safe to repeat.`,
 		if err != nil {
 			return err
 		}
-		return flags.writeEffect(cmd, backup, formatContinuousBackup(backup))
+		if err := flags.writeEffect(cmd, backup, formatContinuousBackup(backup)); err != nil || backup.Error == "" {
+			return err
+		}
+		return fmt.Errorf("the backup has stopped without the latest changes: %s", backup.Error)
 	})
 }
 
@@ -112,7 +116,7 @@ func formatContinuousBackup(backup *jorvikv1.ContinuousBackup) string {
 	if backup.IsRunning {
 		lines = append(lines, fmt.Sprintf("lag:\t%v", time.Duration(backup.LagMs)*time.Millisecond))
 	}
-	if backup.Error != "" {
+	if backup.IsRunning && backup.Error != "" {
 		lines = append(lines, "retrying after:\t"+backup.Error)
 	}
 	return strings.Join(lines, "\n")

@@ -47,6 +47,19 @@ func TestContinuousBackupToADirectory(t *testing.T) {
 	target.run(1, "restore --dry-run --until", until, url, "--identity", identityPath)
 }
 
+func TestStopOfABackupThatLacksChangesFails(t *testing.T) {
+	source, directory := newShellOnNewCluster(t), filepath.Join(t.TempDir(), "backup")
+	source.importCatalog()
+	source.run(0, "backup start", "file://"+directory)
+	require.NoError(t, os.Rename(directory, directory+"-moved"))
+	require.NoError(t, os.WriteFile(directory, nil, 0o600))
+	source.run(0, "order place --order-id @first --shopper-id @alice --item @lamp --amount 1")
+	stopped := source.run(1, "backup stop")
+	require.Contains(t, stopped.stdout, "stopped")
+	require.Contains(t, stopped.stderr, "without the latest changes")
+	source.run(0, "backup stop")
+}
+
 func TestContinuousBackupUsageErrors(t *testing.T) {
 	for expected, args := range map[string][]string{
 		"jorvik backup start URL":   {"backup", "s3://bucket/prefix"},
