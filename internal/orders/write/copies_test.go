@@ -3,6 +3,7 @@ package write
 import (
 	"fmt"
 	"iter"
+	"math"
 	"math/rand/v2"
 	"runtime"
 	"sync"
@@ -289,7 +290,13 @@ func newBatchPlacer(service *Writer, name string, batchSize, orderCount int) fun
 
 func TestAllocationCountIsIndependentOfBatchSize(t *testing.T) {
 	service := newRealTimeWriter(t, immediateCoordinator{})
-	require.LessOrEqual(t, testing.AllocsPerRun(10, newBatchPlacer(service, "test", 1000, 11_000)), 5.0)
+	// With the race detector, a sync.Pool drops a quarter of its items at random, so only the lowest count is stable.
+	const runCount = 30
+	placeBatch, lowestCount := newBatchPlacer(service, "test", 1000, 2*runCount*1000), math.Inf(1)
+	for range runCount {
+		lowestCount = min(lowestCount, testing.AllocsPerRun(1, placeBatch))
+	}
+	require.LessOrEqual(t, lowestCount, 5.0)
 }
 
 // BenchmarkPlaceOrders measures validation, the copy table and the mutations. With -cpu above 1,
