@@ -15,6 +15,9 @@ const (
 	keyQueueShare = maxQueuedKeys * 7 / 8
 	// contestedLaneKeys is what an overloading caller may queue at a window for which others wait too.
 	contestedLaneKeys = 8 * laneQuantum
+	// prefetchDistance is how far a queue looks ahead. Its transactions have long left the CPU cache.
+	prefetchDistance = 8
+
 	// PollInterval is the longest time between calls of Poll while anything is queued.
 	PollInterval = 10 * time.Millisecond
 	// sweepInterval is how often Poll examines the queues whose windows have not changed. A sale may have hundreds.
@@ -43,6 +46,8 @@ type Transaction interface {
 	IsSheddable() bool
 	// HasFailed reports that only its rejection remains to be recorded, so that it needs fewer windows.
 	HasFailed() bool
+	// Prefetch loads what the other methods read into the CPU cache.
+	Prefetch()
 	Start()
 	// Refuse gets the state of the Window that caused the refusal.
 	Refuse(State)
@@ -211,6 +216,9 @@ func (a *Admission) pollQueue(now time.Duration, q *queue) {
 }
 
 func (a *Admission) removeFirst(q *queue) {
+	if lane := &q.entries.lanes.getFirst().elements; lane.count > prefetchDistance {
+		lane.get(prefetchDistance).Prefetch()
+	}
 	first := q.entries.getFirst()
 	q.entries.removeFirst(first.keyCount)
 	caller := first.GetCaller()

@@ -19,6 +19,8 @@ func (f *fifo[T]) push(element T) {
 
 func (f *fifo[T]) getFirst() T { return f.slots[f.start] }
 
+func (f *fifo[T]) get(index int) T { return f.slots[(f.start+index)&(len(f.slots)-1)] }
+
 func (f *fifo[T]) removeFirst() (first T) {
 	first, f.slots[f.start] = f.slots[f.start], first
 	f.start, f.count = (f.start+1)&(len(f.slots)-1), f.count-1

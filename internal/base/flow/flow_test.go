@@ -68,6 +68,8 @@ func (*request) GetCaller() *Caller { return nil }
 
 func (*request) IsSheddable() bool { return false }
 
+func (*request) Prefetch() {}
+
 func (r *request) HasFailed() bool { return r.hasFailed }
 
 func (r *request) Start() {

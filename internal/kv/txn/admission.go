@@ -195,6 +195,9 @@ func (t *transaction) IsSheddable() bool {
 	return t.Class == ClassBatched || t.Class == ClassBackground
 }
 
+// Prefetch implements flow.Transaction.
+func (t *transaction) Prefetch() { prefetch.Object(t) }
+
 // HasFailed implements flow.Transaction.
 func (t *transaction) HasFailed() bool { return t.findSharedFailure() != noKey }
 

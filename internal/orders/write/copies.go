@@ -2,6 +2,7 @@ package write
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -22,8 +23,9 @@ import (
 // answer comes from the primary (S7), and is decoded against the copy's own contents (S8).
 const (
 	copyBucketCount = 1 << 15
-	// recentTagCount fills a bucket's cache line. The table remembers about 330,000 IDs.
-	recentTagCount = 10
+	// recentTagCount fills a bucket's cache line. The table remembers about 260,000 IDs.
+	recentTagCount      = 8
+	submittedClassCount = 8
 
 	// copyTimeout outlasts a failover, and leaves a copy time for a transaction of its own
 	// within the 20 s in which every order gets its result.
@@ -59,6 +61,9 @@ type copyBucket struct {
 	submitted  *placement
 	groups     *copyGroup
 	recentTags [recentTagCount]uint32
+	// submittedCounts counts those of submitted by their hashes, so that a long list is seldom read. A count that
+	// reaches its maximum stays there until the list is empty.
+	submittedCounts [submittedClassCount]uint8
 }
 
 func getTag(hash uint64) uint32 { return uint32(hash>>32) | 1 }
@@ -72,18 +77,36 @@ func (b *copyBucket) isRecent(hash uint64) bool {
 	return slices.Contains(b.recentTags[:], getTag(hash))
 }
 
-func (b *copyBucket) addSubmitted(p *placement) { p.next, b.submitted = b.submitted, p }
+func (b *copyBucket) getSubmittedCount(p *placement) *uint8 {
+	return &b.submittedCounts[p.hash/copyBucketCount%submittedClassCount]
+}
+
+func (b *copyBucket) addSubmitted(p *placement) {
+	if count := b.getSubmittedCount(p); *count < math.MaxUint8 {
+		*count++
+	}
+	if p.next, p.link, b.submitted = b.submitted, &b.submitted, p; p.next != nil {
+		p.next.link = &p.next
+	}
+}
 
 func (b *copyBucket) removeSubmitted(p *placement) {
-	link := &b.submitted
-	for *link != p {
-		link = &(*link).next
+	if *p.link = p.next; p.next != nil {
+		p.next.link = p.link
 	}
-	*link, p.next = p.next, nil
+	if count := b.getSubmittedCount(p); b.submitted == nil {
+		clear(b.submittedCounts[:])
+	} else if *count < math.MaxUint8 {
+		*count--
+	}
+	p.next, p.link = nil, nil
 }
 
 // hasSubmitted reports whether a placement with the order ID of p has a transaction.
 func (b *copyBucket) hasSubmitted(p *placement) bool {
+	if *b.getSubmittedCount(p) == 0 {
+		return false
+	}
 	other := b.submitted
 	for other != nil && (other.hash != p.hash || other.orderID != p.orderID) {
 		other = other.next

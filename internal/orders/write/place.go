@@ -142,8 +142,10 @@ type placement struct {
 	*placementCall
 	index   int
 	orderID string
-	hash    uint64     // Of the order ID.
-	next    *placement // In copyBucket.submitted.
+	hash    uint64 // Of the order ID.
+	// next follows in copyBucket.submitted, and link is the pointer to this placement there.
+	next *placement
+	link **placement
 }
 
 // buildTransaction returns one transaction, which is valid until scratch is used again.
