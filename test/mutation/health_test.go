@@ -10,6 +10,7 @@ var healthFlag = flag.Bool("health", false, "disable each reaction to a degraded
 const (
 	degradedTrace = "test/sim/TestDegradedServerLosesItsLeaderships"
 	controlTrace  = "test/sim/TestFaultsOfNoSingleServerMoveNothing"
+	capacityTest  = "internal/replication/replica/TestSlowLeaderIsReplacedOnlyByVotersWithCapacity"
 	relayTrace    = "test/sim/TestOneGatewayReachesTheOracleThroughARelay"
 )
 
@@ -20,6 +21,9 @@ var healthRules = []weakenedRule{
 	{"own work is no stall", "internal/network/health/TestCPUMeterCountsOnlyRecurringStallsFromOutside", []edit{{"network/health/cpu_meter.go", "CPUSampleInterval - cpuTimePerCore", "CPUSampleInterval"}}},
 	{"standing delay", "internal/network/health/TestBurstsOfWorkRaiseNoSuspicion", []edit{{"network/health/path.go", "slices.Min(p.replyDelays[:])", "slices.Min(p.replyDelays[:1])"}}},
 	{"no successor in backoff", "internal/replication/replica/TestSlowLeaderIsNotReplacedByAServerInBackoff", []edit{{"replication/replica/successor.go", "!successor.IsInBackoff", "true"}}},
+	{"no busy successor", capacityTest, []edit{{"replication/replica/successor.go", " && !successor.CPUPercent.IsBusy()", ""}}},
+	{"no overloaded successor", capacityTest, []edit{{"replication/replica/successor.go", " && r.hasLeaderCapacity()", ""}}},
+	{"slow voters lead under overload", "test/sim/TestOverloadedServerReturnsLeadershipsToSlowPeers", []edit{{"cluster/placement/leaders.go", "load.IsOverloaded()", "false"}}},
 	{"overdue leader", "internal/replication/replica/TestWritesResumeAfterLeaderFailure", []edit{{"replication/peer/sessions.go", " && !s.IsOverdue", ""}}},
 	{"one pre-candidate", "internal/replication/replica/TestPausedLeaderCausesNoSplitVote", []edit{{"replication/replica/pre_vote.go", " && r.admitPreCandidate(message)", ""}}},
 	{"baseline", controlTrace, []edit{{"network/health/observer.go", "2*baseline+lateMargin", "0*baseline+lateMargin"}}},

@@ -45,6 +45,8 @@ type server struct {
 	*simenv.Host
 	// node belongs to the latest process.
 	node *node.Node
+	// getCPUTime, unless nil, returns the time that the server has used its one core.
+	getCPUTime func() time.Duration
 	// oldDisks are earlier copies of the disk.
 	oldDisks []*simenv.Disk
 	// replacedDisks are the disks that faults have taken away or damaged, oldest first.
@@ -160,6 +162,13 @@ func (c *cluster) startAll() {
 	}
 }
 
+func (s *server) readCPUTime() time.Duration {
+	if s.getCPUTime == nil {
+		return 0
+	}
+	return s.getCPUTime()
+}
+
 // startServer does nothing if the server is running, removed or being kept down.
 func (c *cluster) startServer(s *server) { c.startServerWith(s, func() {}) }
 
@@ -185,6 +194,7 @@ func (c *cluster) startServerWith(s *server, prepare func()) {
 		Seeds:        c.getSeeds(),
 		MemoryBudget: c.scenario.memoryBudget,
 		Meta:         c.scenario.meta,
+		CPUClock:     monitor.CPUClock{CoreCount: 1, GetCPUTime: s.readCPUTime},
 		OnFatal:      func(err error) { c.After(0, func() { c.handleFatalError(s, process, err) }) },
 		TuneHost: func(config *replica.Config) {
 			c.scenario.tuneHost(config)

@@ -7,7 +7,11 @@ import (
 
 func (s *Server) buildHealthReport() HealthReport {
 	view, isInBackoff := s.config.Monitor.GetView()
-	report := HealthReport{IsDegraded: view.IsDegraded(s.config.Network.LocalAddress()), IsInBackoff: isInBackoff}
+	degradation, isDegraded := view.FindDegradation(s.config.Network.LocalAddress())
+	report := HealthReport{
+		IsDegraded: isDegraded, IsInBackoff: isInBackoff, IsSilent: degradation.IsSilent,
+		CPUPercent: s.config.Monitor.GetCPUPercent(),
+	}
 	for _, suspect := range s.config.Monitor.ListSuspects() {
 		report.Suspects = append(report.Suspects, suspect.Address)
 	}
@@ -18,6 +22,13 @@ func (s *Server) buildHealthReport() HealthReport {
 func (l *leader) isDegraded(address keyspace.Address) bool {
 	view, _ := l.server.config.Monitor.GetView()
 	return view.IsDegraded(address) || l.getSession(address).report.Health.IsDegraded
+}
+
+// isSilent reports that the node is degraded for lack of replies, in its own view or in this server's.
+func (l *leader) isSilent(address keyspace.Address) bool {
+	view, _ := l.server.config.Monitor.GetView()
+	degradation, _ := view.FindDegradation(address)
+	return degradation.IsSilent || l.getSession(address).report.Health.IsSilent
 }
 
 func (l *leader) isInBackoff(address keyspace.Address) bool {

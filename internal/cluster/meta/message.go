@@ -7,6 +7,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/cluster/directory"
+	"github.com/jorvik-market/jorvik/internal/network/health"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 	"github.com/jorvik-market/jorvik/internal/replication/replica"
 )
@@ -168,6 +169,9 @@ type NodeReport struct {
 type HealthReport struct {
 	IsDegraded  bool `json:",omitzero"`
 	IsInBackoff bool `json:",omitzero"`
+	// IsSilent is health.Degradation.IsSilent.
+	IsSilent   bool              `json:",omitzero"`
+	CPUPercent health.CPUPercent `json:",omitzero"`
 	// Suspects are the servers whose direct paths from the node are late or silent.
 	Suspects []keyspace.Address `json:",omitzero"`
 }

@@ -16,10 +16,8 @@ const (
 )
 
 // canBalance reports whether optional work on the shard may start now.
-func (s *shardState) canBalance() bool { return canBalanceOn(s.voters) }
-
-func canBalanceOn(voters []member) bool {
-	return !slices.ContainsFunc(voters, func(m member) bool { return !m.node.canBalance() || m.isLagging })
+func (s *shardState) canBalance() bool {
+	return !slices.ContainsFunc(s.voters, func(m member) bool { return !m.node.canBalance() || m.isLagging })
 }
 
 // isImprovement reports whether moving shard from source to target evens out the load.
@@ -104,12 +102,15 @@ func (p *planner) isUsefulTarget(shard *shardState, target *nodeState) bool {
 // stays, because a new one postpones garbage collection.
 func (p *planner) planTransfer(shard *shardState) {
 	index := slices.IndexFunc(shard.voters, func(m member) bool { return m.Address == shard.Leader })
-	if shard.ID == keyspace.MetaShardID || index < 0 || shard.voters[index].node.IsInBackoff {
+	if shard.ID == keyspace.MetaShardID || index < 0 {
 		return
 	}
-	// The other voters share the leaderships that a degraded one has lost.
-	candidates := slices.DeleteFunc(slices.Clone(shard.voters), func(m member) bool { return m.node.IsInBackoff })
-	if !canBalanceOn(candidates) {
+	needsSlowVoters := shard.needsSlowVoters()
+	if shard.voters[index].node.IsInBackoff && !needsSlowVoters {
+		return
+	}
+	candidates := shard.listLeaderCandidates(needsSlowVoters)
+	if slices.ContainsFunc(candidates, func(m member) bool { return !m.node.canBalanceLeaders() || m.isLagging }) {
 		return
 	}
 	// The leader would refuse a voter that cannot reach another, in every round.
@@ -117,7 +118,7 @@ func (p *planner) planTransfer(shard *shardState) {
 		return
 	}
 	chooseLeader := chooseSpreadLeader
-	if p.activeNodeCount >= minGatheringNodeCount {
+	if p.activeNodeCount >= minGatheringNodeCount && !needsSlowVoters {
 		chooseLeader = p.chooseGatheredLeader
 	}
 	if target := chooseLeader(shard, shard.voters[index], candidates); target.Address != shard.Leader {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/network/health"
 	"github.com/jorvik-market/jorvik/internal/replication/replica"
 )
 
@@ -81,8 +82,12 @@ type Node struct {
 	// IsRateLimited excludes a node from balancing because it recently took part.
 	IsRateLimited bool
 	// IsInBackoff excludes a node from balancing because it is degraded, or recently was.
-	IsInBackoff  bool
-	HasDiskFault bool
+	// It still gets leaderships while the other voters are overloaded.
+	IsInBackoff bool
+	// IsSilent marks a degraded node that does not answer most of its observers.
+	IsDegraded, IsSilent bool
+	CPUPercent           health.CPUPercent
+	HasDiskFault         bool
 	// SilentPeers share a shard with the node, and their heartbeats do not reach it.
 	SilentPeers []keyspace.Address
 	// StalledAt is when a new replica on the node last made no progress, or zero if that was not recently.

@@ -3,11 +3,39 @@ package placement
 import (
 	"cmp"
 	"slices"
+
+	"github.com/jorvik-market/jorvik/internal/network/health"
 )
 
 // From minGatheringNodeCount nodes on, a third of them lead. Each leading node costs every gateway a packet
 // for each flush, and that limits a large cluster long before its leaders' CPU does (journal/gathered-leaders.md).
 const minGatheringNodeCount = 48
+
+// needsSlowVoters reports whether some voter is in backoff, and the others are overloaded without it.
+func (s *shardState) needsSlowVoters() bool {
+	var load health.LeaderLoad
+	for _, node := range s.voterNodes {
+		if node.Health >= Live {
+			load.AddVoter(node.CPUPercent, !node.IsInBackoff && !node.HasDiskFault)
+		}
+	}
+	return load.IsOverloaded() && slices.ContainsFunc(s.voterNodes, func(node *Node) bool { return node.IsInBackoff })
+}
+
+// listLeaderCandidates returns the voters that share the leaderships. Even if needsSlowVoters, a degraded
+// one is listed only if most voters are degraded, because every commit then waits for one anyway.
+func (s *shardState) listLeaderCandidates(needsSlowVoters bool) []member {
+	listVotersExcept := func(isExcluded func(*nodeState) bool) []member {
+		return slices.DeleteFunc(slices.Clone(s.voters), func(m member) bool { return isExcluded(m.node) })
+	}
+	if !needsSlowVoters {
+		return listVotersExcept(func(node *nodeState) bool { return node.IsInBackoff })
+	}
+	if timely := listVotersExcept(func(node *nodeState) bool { return node.IsDegraded }); len(timely) > len(s.voters)/2 {
+		return timely
+	}
+	return listVotersExcept(func(node *nodeState) bool { return node.IsSilent })
+}
 
 // chooseSpreadLeader returns the least loaded of candidates, or leader if that would not even out the load.
 func chooseSpreadLeader(shard *shardState, leader member, candidates []member) member {

@@ -103,8 +103,10 @@ func (s *shardState) hasMemberOn(node *nodeState) bool {
 
 func (n *nodeState) mustBeReplaced() bool { return n.Health == Dead || n.IsDecommissioning }
 
-func (n *nodeState) canBalance() bool {
-	return n.Health == Stable && !n.IsDecommissioning && !n.IsRateLimited && !n.IsInBackoff && !n.isBusy
+func (n *nodeState) canBalance() bool { return n.canBalanceLeaders() && !n.IsInBackoff }
+
+func (n *nodeState) canBalanceLeaders() bool {
+	return n.Health == Stable && !n.IsDecommissioning && !n.IsRateLimited && !n.isBusy
 }
 
 func newPlanner(cluster Cluster) *planner {

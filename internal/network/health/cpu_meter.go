@@ -60,6 +60,16 @@ func (m *CPUMeter) RecordSample(now, cpuTime time.Duration) {
 	m.sampledAt, m.cpuTime = now, cpuTime
 }
 
+// GetPercent returns the process's use of its cores in the complete buckets.
+func (m *CPUMeter) GetPercent() CPUPercent {
+	var cpuTimePerCore time.Duration
+	newest := int64(m.sampledAt / cpuBucketDuration)
+	for age := int64(1); age < cpuBucketCount; age++ {
+		cpuTimePerCore += m.buckets[(newest+cpuBucketCount-age)%cpuBucketCount].cpuTimePerCore
+	}
+	return CPUPercent(min(100*cpuTimePerCore/((cpuBucketCount-1)*cpuBucketDuration), 100))
+}
+
 // GetState returns the state as of the last sample.
 func (m *CPUMeter) GetState() CPUState {
 	var stalls [cpuBucketCount]time.Duration

@@ -45,6 +45,16 @@ func (m *Monitor) GetCPUState() health.CPUState {
 	return m.cpuMeter.GetState()
 }
 
+// GetCPUPercent returns the server's use of its cores, which is zero while nothing probes it.
+func (m *Monitor) GetCPUPercent() health.CPUPercent {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.cpuMeter == nil {
+		return 0
+	}
+	return m.cpuMeter.GetPercent()
+}
+
 // extendCPUSampling starts the timer of the CPU meter, or keeps it running.
 func (m *Monitor) extendCPUSampling() {
 	m.mutex.Lock()

@@ -5,6 +5,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/wire"
+	"github.com/jorvik-market/jorvik/internal/network/health"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
@@ -45,7 +46,8 @@ func (c Condition) CanLead() bool { return !c.HasDiskFault && !c.IsDraining }
 // Fitness ranks the nodes that can lead. Unlike a Condition, its changes are not reported.
 type Fitness struct {
 	// CPUStall is health.CPUState.Stall.
-	CPUStall time.Duration
+	CPUStall   time.Duration
+	CPUPercent health.CPUPercent
 	// IsInBackoff reports that the node is degraded, or recently was.
 	IsInBackoff bool
 }
@@ -76,7 +78,7 @@ func appendHeartbeat(buffer []byte, h heartbeat) []byte {
 		}
 	}
 	buffer = append(wire.AppendUint64(wire.AppendUint64(buffer, h.token), h.echo), flags)
-	buffer = wire.AppendVarint(buffer, int64(h.fitness.CPUStall))
+	buffer = append(wire.AppendVarint(buffer, int64(h.fitness.CPUStall)), byte(h.fitness.CPUPercent))
 	return append(appendContinuity(buffer, h.continuity), h.payload...)
 }
 
@@ -87,7 +89,7 @@ func readHeartbeat(reader *wire.Reader) heartbeat {
 	for bit, isSet := range h.listFlags() {
 		*isSet = flags&(1<<bit) != 0
 	}
-	h.fitness.CPUStall = time.Duration(reader.Varint())
+	h.fitness.CPUStall, h.fitness.CPUPercent = time.Duration(reader.Varint()), health.CPUPercent(reader.Byte())
 	h.continuity = readContinuity(reader)
 	h.payload = reader.Rest()
 	return h

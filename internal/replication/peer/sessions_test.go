@@ -82,7 +82,7 @@ func TestEchoOfALaterRoundShowsAResumedImage(t *testing.T) {
 }
 
 func FuzzHeartbeat(f *testing.F) {
-	f.Add(appendHeartbeat(nil, heartbeat{1, 2, true, Condition{IsDraining: true}, Fitness{time.Millisecond, true}, continuity{7, 8, 9, 10}, []byte("claims")}))
+	f.Add(appendHeartbeat(nil, heartbeat{1, 2, true, Condition{IsDraining: true}, Fitness{time.Millisecond, 40, true}, continuity{7, 8, 9, 10}, []byte("claims")}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		reader := wire.NewReader(data)
 		if expected := readHeartbeat(&reader); reader.Err() == nil {

@@ -123,7 +123,7 @@ func (r *replica) executeChange(c *pendingChange) error {
 
 func (r *replica) transferForChange(c *pendingChange, target *follower) error {
 	if target == nil || !r.canSucceed(target) || r.isDamaged(target) ||
-		c.Kind == TransferLeadership && r.isDegradedLeader(target.Address) {
+		c.Kind == TransferLeadership && !r.mayTransferTo(target.Address) {
 		return fmt.Errorf("%w: no suitable voter can take over shard %d", ErrNotCaughtUp, r.shard)
 	}
 	c.stage = stageTransferring

@@ -106,7 +106,7 @@ func (r *replica) checkLeaderHealth() {
 	})
 	// A commit without a majority of healthy voters is slow under any leader.
 	index := slices.IndexFunc(candidates, func(voter keyspace.Replica) bool { return voter.ID == r.id })
-	if index < 0 || len(candidates) < majority || !mayReplace(degradation, r.config.GetFitness()) {
+	if index < 0 || len(candidates) < majority || !r.mayReplace(degradation, r.config.GetFitness()) {
 		return
 	}
 	// The candidates take turns, as in startElectionTimer.

@@ -37,6 +37,7 @@ type successorDefect uint8
 
 const (
 	defectNone successorDefect = iota
+	defectBusy
 	defectBackoff
 	defectDamaged
 	defectDegraded
@@ -61,6 +62,8 @@ func (r *replica) rankSuccessor(f *follower) successorRank {
 		rank.defect = defectDamaged
 	case fitness.IsInBackoff:
 		rank.defect = defectBackoff
+	case fitness.CPUPercent.IsBusy():
+		rank.defect = defectBusy
 	}
 	return rank
 }
@@ -74,11 +77,38 @@ func (r *replica) canSucceed(f *follower) bool {
 func (r *replica) mayHandOverTo(successor *follower) bool {
 	degradation, isDegraded := r.host.healthView.Load().FindDegradation(r.config.Network.LocalAddress())
 	return !r.isDegradedLeader(successor.Address) &&
-		(!isDegraded || mayReplace(degradation, r.host.peers.GetStatus(successor.Replica).Fitness))
+		(!isDegraded || r.mayReplace(degradation, r.host.peers.GetStatus(successor.Replica).Fitness))
 }
 
 // mayReplace keeps a leadership from circling among servers that it makes slow in turn. A leader
 // that answers is not replaced by a server in backoff, and each relapse doubles that server's backoff.
-func mayReplace(leader health.Degradation, successor peer.Fitness) bool {
-	return leader.IsSilent || !successor.IsInBackoff
+// Nor is it replaced by a server that is busy, or that its leaderships would overload.
+func (r *replica) mayReplace(leader health.Degradation, successor peer.Fitness) bool {
+	return leader.IsSilent || !successor.IsInBackoff && !successor.CPUPercent.IsBusy() && r.hasLeaderCapacity()
+}
+
+// hasLeaderCapacity reports whether the voters that are fit to lead can do without the others.
+// The metadata group always can: its one leadership adds little load, and delays every order if it is slow.
+func (r *replica) hasLeaderCapacity() bool {
+	var load health.LeaderLoad
+	for _, voter := range r.appliedMembership.ListVoters() {
+		status := peer.Status{IsLive: true, Condition: r.host.getCondition(), Fitness: r.config.GetFitness()}
+		if voter.ID != r.id {
+			status = r.host.peers.GetStatus(voter)
+		}
+		if status.IsLive {
+			isSlow := status.Fitness.IsInBackoff || r.host.healthView.Load().IsDegraded(voter.Address)
+			load.AddVoter(status.Fitness.CPUPercent, status.CanLead() && !isSlow)
+		}
+	}
+	return r.shard == keyspace.MetaShardID || load.HasCapacity()
+}
+
+// mayTransferTo reports whether placement may move the leadership to the server at address.
+// A degraded one must answer, and the fit voters must lack capacity.
+func (r *replica) mayTransferTo(address keyspace.Address) bool {
+	if degradation, isDegraded := r.host.healthView.Load().FindDegradation(address); isDegraded {
+		return !degradation.IsSilent && !r.hasLeaderCapacity()
+	}
+	return !r.isDegradedLeader(address)
 }

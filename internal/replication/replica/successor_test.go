@@ -53,3 +53,21 @@ func TestSlowLeaderIsNotReplacedByAServerInBackoff(t *testing.T) {
 	c.RunFor(time.Second)
 	require.NotEqual(t, leader.Address(), c.waitForLeader(0).node.Address(), "the leader once it is silent")
 }
+
+func TestSlowLeaderIsReplacedOnlyByVotersWithCapacity(t *testing.T) {
+	for name, test := range map[string]struct {
+		fitness       [3]peer.Fitness
+		expectedIndex int
+	}{
+		"last fit voter at a low load":  {[3]peer.Fitness{{CPUPercent: 15}, {CPUPercent: 15}, {CPUPercent: 10, IsInBackoff: true}}, 1},
+		"last fit voter at a high load": {[3]peer.Fitness{{CPUPercent: 40}, {CPUPercent: 40}, {CPUPercent: 20, IsInBackoff: true}}, 0},
+		"first follower is busy":        {[3]peer.Fitness{{CPUPercent: 20}, {CPUPercent: 80}, {CPUPercent: 20}}, 2},
+		"second follower is busy":       {[3]peer.Fitness{{CPUPercent: 20}, {CPUPercent: 20}, {CPUPercent: 80}}, 1},
+		"both followers are busy":       {[3]peer.Fitness{{CPUPercent: 10}, {CPUPercent: 60}, {CPUPercent: 60}}, 0},
+	} {
+		c := newClusterWithFitness(t, test.fitness)
+		setDegraded(c.nodes[0].Address(), c.nodes)
+		c.RunFor(5 * time.Second)
+		require.Equal(t, c.nodes[test.expectedIndex].Address(), c.waitForLeader(0).node.Address(), name)
+	}
+}

@@ -204,7 +204,9 @@ func (n *Node) newHostConfig(config *Config) replica.Config {
 		FetchCommitRecords: n.metaClient.FetchCommitRecords,
 		GetFitness: func() peer.Fitness {
 			_, isInBackoff := n.monitor.GetView()
-			return peer.Fitness{CPUStall: n.monitor.GetCPUState().Stall, IsInBackoff: isInBackoff}
+			return peer.Fitness{
+				CPUStall: n.monitor.GetCPUState().Stall, CPUPercent: n.monitor.GetCPUPercent(), IsInBackoff: isInBackoff,
+			}
 		},
 		OpenMachine: func(group replica.Group, state []byte, view storage.View) (replica.StateMachine, error) {
 			openMachine := n.shards.OpenMachine
