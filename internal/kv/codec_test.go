@@ -32,7 +32,7 @@ var invalidCommands = []Command{
 	{ID: 2, Op: OpRead},
 	{ID: 3, Op: OpRestore, Lock: Lock{Mutation: Mutation{Key: testKey, Value: make([]byte, MaxValueSize+1)}}},
 	{ID: 4, Op: OpCommitPrimary, Lock: Lock{Mutation: Mutation{Key: testKey}, Attempt: Attempt{StartTS: 9}}, CommitTS: 9},
-	{ID: 5, Op: OpPrewrite, Lock: Lock{Mutation: Mutation{Kind: SetGate + 1, Key: testKey}}},
+	{ID: 5, Op: OpPrewrite, Lock: Lock{Mutation: Mutation{Kind: AddUnbounded + 1, Key: testKey}}},
 	{ID: 6, Op: 0, Lock: Lock{Mutation: Mutation{Kind: Insert, Key: testKey}}},
 	{ID: 7, Op: opCount, Lock: Lock{Mutation: Mutation{Key: testKey}}},
 	{ID: 8, Op: OpPrewriteFast, Lock: Lock{Mutation: Mutation{Kind: Insert, Key: testKey}}},

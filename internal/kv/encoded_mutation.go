@@ -32,6 +32,7 @@ const (
 	mutationKindMask   = 0x0f
 	mutationMayExhaust = 0x10
 	mutationIsAwaited  = 0x20
+	mutationObeysGate  = 0x40
 )
 
 // hasDelta reports whether the kind has a Delta and a Bound in place of a Value.
@@ -55,7 +56,8 @@ func (m *Mutation) AppendEncoded(buffer, primary []byte) []byte {
 	} else if buffer = wire.AppendVarint(buffer, m.Delta); m.Bound != getDefaultBound(m.Delta) || len(m.Value) > 0 {
 		buffer = append(wire.AppendVarint(buffer, m.Bound^getDefaultBound(m.Delta)), m.Value[:min(len(m.Value), MaxValueSize+1)]...)
 	}
-	kind := byte(m.Kind) | encodeFlag(mutationMayExhaust, m.MayExhaust) | encodeFlag(mutationIsAwaited, m.IsAwaited)
+	kind := byte(m.Kind) | encodeFlag(mutationMayExhaust, m.MayExhaust) | encodeFlag(mutationIsAwaited, m.IsAwaited) |
+		encodeFlag(mutationObeysGate, m.ObeysGate)
 	valueSize := len(buffer) - start - MutationHeaderSize - len(key)
 	binary.LittleEndian.PutUint64(buffer[start:], packMutationHeader(kind, len(key), valueSize, len(primary)))
 	return append(buffer, primary...)
@@ -132,7 +134,7 @@ func (e EncodedMutation) GetDelta() (delta, bound int64, dependentValue []byte, 
 // Decode sets every field of m but Expected, and returns the primary. They alias e.
 func (e EncodedMutation) Decode(m *Mutation) (primary []byte, isWellFormed bool) {
 	keyEnd, valueEnd, primaryEnd := e.getFieldEnds()
-	m.Kind, m.MayExhaust, m.IsAwaited = e.GetKind(), e.MayExhaust(), e.IsAwaited()
+	m.Kind, m.MayExhaust, m.IsAwaited, m.ObeysGate = e.GetKind(), e.MayExhaust(), e.IsAwaited(), e[0]&mutationObeysGate != 0
 	m.Key, primary = e[MutationHeaderSize:keyEnd:keyEnd], e[valueEnd:primaryEnd:primaryEnd]
 	if m.Kind.hasDelta() {
 		m.Delta, m.Bound, m.Value, isWellFormed = e.GetDelta()

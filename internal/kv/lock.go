@@ -55,5 +55,5 @@ func (l *Lock) SetMutation(encoded EncodedMutation) (isValid bool) {
 		_, err := DecodeGate(l.Value)
 		isValid = err == nil
 	}
-	return isValid && Insert <= l.Kind && l.Kind <= SetGate && IsValidKey(l.GetPrimary()) && (!l.Kind.hasDelta() || l.hasValidValue())
+	return isValid && Insert <= l.Kind && l.Kind <= AddUnbounded && IsValidKey(l.GetPrimary()) && (!l.Kind.hasDelta() || l.hasValidValue())
 }

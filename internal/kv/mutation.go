@@ -10,7 +10,7 @@ const (
 	// InsertDependent writes Value to a key that only transactions with the same primary
 	// write. The primary's condition covers it, so the shard reads nothing.
 	InsertDependent
-	// CompareAndPut writes Value if the latest version equals Expected.
+	// CompareAndPut writes Value if the latest version equals Expected. It fails with StatusClosed on ClosedValue.
 	CompareAndPut
 	// Put writes Value if no version committed after the transaction's start_ts.
 	Put
@@ -24,13 +24,22 @@ const (
 	// SetGate replaces an existing counter's Gate with the encoded one in Value, if Expected is empty or
 	// is the encoding of the current Gate.
 	SetGate
+	// AddUnbounded adds Delta to an existing counter, whatever its value and its Gate. Its lock is exclusive,
+	// so no Add that was granted within its Bound can commit after it (S41).
+	AddUnbounded
 )
+
+// ClosedValue is the value of a key that no CompareAndPut changes any more.
+const ClosedValue = "\x00"
 
 // IsCounter reports whether the kind applies to counters.
 func (k MutationKind) IsCounter() bool { return k >= CreateCounter }
 
 // IsEscrow reports whether the kind takes a shared escrow lock.
 func (k MutationKind) IsEscrow() bool { return k == Add || k == AddOrCreate }
+
+// IsExclusiveChange reports whether the kind changes an existing counter under its only lock.
+func (k MutationKind) IsExclusiveChange() bool { return k >= SetGate }
 
 func (k MutationKind) hasExpected() bool { return k == CompareAndPut || k == SetGate }
 
@@ -43,6 +52,8 @@ type Mutation struct {
 	MayExhaust bool
 	// IsAwaited delays a classic transaction's result until this secondary's lock has settled (S34).
 	IsAwaited bool
+	// ObeysGate makes an Add of 0 need an open Gate, as a decrement does.
+	ObeysGate bool
 	Delta     int64
 	// Bound is the inclusive lower bound if Delta < 0, else the upper bound.
 	Bound    int64

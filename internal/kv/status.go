@@ -37,7 +37,7 @@ const (
 	// StatusInvalid means that a field of the command is outside its limits. The
 	// command had no effect, and repeating it will not help.
 	StatusInvalid
-	// StatusClosed means that the counter's Gate refuses the decrement.
+	// StatusClosed means that the counter's Gate refuses the decrement, or that the key has ClosedValue.
 	StatusClosed
 	// StatusReserved means that a stock decrement fits only if other transactions' locks
 	// settle in its favor, and does not wait for them (S34).

@@ -12,4 +12,7 @@
 //
 // A second, smaller model checks one capture against its deadline, beside accepted losses of its batch's record (S21, S38).
 // Its timestamps are either timely or late.
+//
+// A third checks one stock counter with exact timestamps: two fast placements, two restocks, and a reduction
+// that may leave a shortfall (S41). It checks that no placement oversells, and that each rejection's reason is true.
 package commitmodel

@@ -50,9 +50,12 @@ func (e *Evaluator) commitLock(lock *Lock, commitTS keyspace.Timestamp, now time
 		}
 		e.commits.add(lock.StartTS, commitTS, now)
 		e.sales.addCommit(lock, now)
+	} else if lock.kind.IsExclusiveChange() {
+		// A repeated prewrite could otherwise apply a delta twice, or undo a later change of the gate (S9).
+		e.commits.add(lock.StartTS, commitTS, now)
 	}
 	if lock.kind == kv.SetGate {
-		e.commitGate(lock, commitTS, now)
+		e.commitGate(lock, commitTS)
 	} else {
 		e.effects.addCommit(lock, commitTS, &row.counter)
 	}

@@ -45,7 +45,7 @@ func isNearClosing(gate *kv.Gate, command *kv.Command) bool {
 // than the order, so it must be renewed before it rejects as too early or accepts near the end.
 // Even a new timestamp trails the clocks, so it is renewed while a limit lies between the two.
 func (e *Evaluator) checkGate(row *Row, command *kv.Command) kv.Status {
-	if command.Kind != kv.Add || command.Delta >= 0 {
+	if command.Kind != kv.Add || command.Delta >= 0 && !command.ObeysGate {
 		return kv.StatusOK
 	}
 	gate, _ := kv.DecodeGate(row.counter.gate) // Every source of a gate has validated it.
@@ -72,21 +72,19 @@ func (c *counterState) matchesGate(expected []byte) bool {
 	return bytes.Equal(c.gate, expected)
 }
 
-func (e *Evaluator) commitGate(lock *Lock, commitTS keyspace.Timestamp, now time.Duration) {
+func (e *Evaluator) commitGate(lock *Lock, commitTS keyspace.Timestamp) {
 	counter := &lock.row.counter
 	if counter.gate == nil {
 		counter.gate = new(kv.Gate).Encode()
 	}
 	e.effects.addCommit(lock, commitTS, counter)
 	counter.gate = bytes.Clone(lock.getValue())
-	// A repeated prewrite could otherwise undo a later change (S9).
-	e.commits.add(lock.StartTS, commitTS, now)
 }
 
-// isBehindGateChange reports whether an older SetGate waits for the row. It would starve if it
+// isBehindExclusiveChange reports whether an older exclusive change waits for the row. It would starve if it
 // held back no one. Older requests pass it, since it may be waiting for a lock that waits for them.
-func (r *Row) isBehindGateChange(request *kv.Lock) bool {
-	return r.GateChangePriority != 0 && r.GateChangePriority < request.Priority
+func (r *Row) isBehindExclusiveChange(request *kv.Lock) bool {
+	return r.ExclusiveChangePriority != 0 && r.ExclusiveChangePriority < request.Priority
 }
 
 // ObserveWallTime takes the leader's wall time from just before it requested pushTS. A clock that is

@@ -118,6 +118,8 @@ func checkValue(row *Row, request *kv.Lock) kv.Status {
 		return MustWait
 	case request.Kind == kv.CompareAndPut && !row.hasVersion():
 		return kv.StatusNotFound
+	case request.Kind == kv.CompareAndPut && string(row.value) == kv.ClosedValue:
+		return kv.StatusClosed
 	case request.Kind == kv.CompareAndPut && !bytes.Equal(row.value, request.Expected):
 		return kv.StatusMismatch
 	default:
@@ -138,13 +140,15 @@ func (e *Evaluator) checkCounter(row *Row, request *kv.Lock) kv.Status {
 		return kv.StatusNotFound
 	case e.commits.mayContain(row, request.StartTS):
 		return kv.StatusConflict
-	case first != nil && (request.Kind == kv.SetGate || first.kind == kv.SetGate):
+	case first != nil && (request.Kind.IsExclusiveChange() || first.kind.IsExclusiveChange()):
 		return MustWait
-	case row.isBehindGateChange(request):
+	case row.isBehindExclusiveChange(request):
 		pathGateAwaited.Record()
 		return MustWait
 	case request.Kind == kv.SetGate && !row.counter.matchesGate(request.Expected):
 		return kv.StatusMismatch
+	case request.Kind == kv.AddUnbounded:
+		return kv.StatusOK
 	}
 	switch isGrantable, isFeasible := row.reserve.check(row.counter.value, &request.Mutation); {
 	case isGrantable:
@@ -158,7 +162,7 @@ func (e *Evaluator) checkCounter(row *Row, request *kv.Lock) kv.Status {
 // mustYield reports whether command may wait only without other locks.
 func mustYield(row *Row, command *kv.Command) bool {
 	request := &command.Lock
-	return row.isBehindGateChange(request) ||
+	return row.isBehindExclusiveChange(request) ||
 		hasOlderLock(row, request) && (command.Op == kv.OpPrewriteFast || !fitsBesideOlderLocks(row, request))
 }
 

@@ -37,8 +37,8 @@ type Row struct {
 	History
 
 	key []byte
-	// GateChangePriority belongs to the caller. It is that of the oldest waiting SetGate, or zero.
-	GateChangePriority keyspace.Timestamp
+	// ExclusiveChangePriority belongs to the caller. It is that of the oldest waiting exclusive change, or zero.
+	ExclusiveChangePriority keyspace.Timestamp
 }
 
 // committedRowSize is the part of a Row that a commit uses.

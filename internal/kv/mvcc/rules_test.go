@@ -174,6 +174,25 @@ var ruleCases = map[string]ruleCase{
 		},
 		map[ts]kv.Row{12: counterRow(1), 14: counterRow(2)},
 	},
+	"S41 an unbounded delta is exclusive, and increments cover its shortfall first": {
+		[]ruleStep{
+			{createCounter(1, 3), ok}, {commit(1, 2), ok}, {decrement(10, 2), ok},
+			{newCounterPrewrite(kv.AddUnbounded, 11, -3, 0), MustWait}, {commit(10, 12), ok},
+			{newCounterPrewrite(kv.AddUnbounded, 13, -3, 0), ok}, {decrement(14, 1), MustWait}, {increment(15, 1), MustWait},
+			{commit(13, 16), ok}, {increment(20, 2), ok}, {decrement(21, 1), kv.StatusOutOfBounds},
+			{increment(22, 1), ok}, {decrement(23, 1), MustWait}, {commit(20, 24), ok}, {commit(22, 25), ok},
+			{decrement(30, 1), ok}, {commit(30, 31), ok},
+		},
+		map[ts]kv.Row{15: counterRow(1), 16: counterRow(-2), 24: counterRow(0), 25: counterRow(1), 99: counterRow(0)},
+	},
+	"a closed value refuses every compare and put": {
+		[]ruleStep{
+			{insert(10, ""), ok}, {commit(10, 11), ok}, {newValuePrewrite(kv.CompareAndPut, 20, "", kv.ClosedValue), ok},
+			{newValuePrewrite(kv.CompareAndPut, 21, "", "a"), MustWait}, {commit(20, 22), ok},
+			{newValuePrewrite(kv.CompareAndPut, 21, "", "a"), kv.StatusClosed}, {insert(30, ""), kv.StatusExists},
+		},
+		map[ts]kv.Row{21: valueRow(11, ""), 99: valueRow(22, kv.ClosedValue)},
+	},
 	"overflow is a bound": {
 		[]ruleStep{
 			{createCounter(1, math.MaxInt64-1), ok}, {commit(1, 2), ok}, {increment(10, 2), kv.StatusOutOfBounds},

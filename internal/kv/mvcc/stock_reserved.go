@@ -18,7 +18,7 @@ var (
 // failsAsReserved reports whether command, which would wait on row, gets kv.StatusReserved instead.
 func (e *Evaluator) failsAsReserved(row *Row, command *kv.Command, now time.Duration) bool {
 	first := row.locks.first
-	if !command.IsStockDecrement() || first == nil || !first.kind.IsEscrow() || row.isBehindGateChange(&command.Lock) {
+	if !command.IsStockDecrement() || first == nil || !first.kind.IsEscrow() || row.isBehindExclusiveChange(&command.Lock) {
 		return false
 	}
 	// Overlapping increments that roll back would otherwise keep a waiter until its timeout.

@@ -138,3 +138,23 @@ func TestRollbackRemovesAPrewriteThatWaitsForTheOracle(t *testing.T) {
 	h.requireStatus(kv.StatusOK, kept)
 	require.Equal(t, 1, h.countLocks())
 }
+
+func TestClosedGateRefusesAnAddOfZeroOnlyIfItObeysTheGate(t *testing.T) {
+	h := newHarness(t, 100)
+	h.setGate(10, kv.Gate{IsPaused: true})
+	h.requireStatus(kv.StatusClosed, h.send(newPrewrite(20, kv.Mutation{Kind: kv.Add, Key: stockKey, ObeysGate: true})))
+	h.requireStatus(kv.StatusOK, h.send(newPrewrite(21, kv.Mutation{Kind: kv.Add, Key: stockKey})))
+}
+
+func TestWaitingUnboundedDeltaHoldsBackYoungerPrewrites(t *testing.T) {
+	h := newHarness(t, 100)
+	h.requireStatus(kv.StatusOK, h.send(newDecrement(10, 1)))
+	reduction := h.send(newPrewrite(20, kv.Mutation{Kind: kv.AddUnbounded, Key: stockKey, Delta: -100}))
+	younger := h.send(newDecrement(30, 1))
+	h.requireNoReply(reduction, younger)
+	h.send(newCommit(stockKey, 10, 50))
+	h.requireStatus(kv.StatusOK, reduction)
+	h.requireNoReply(younger)
+	h.send(newCommit(stockKey, 20, 51))
+	h.requireStatus(kv.StatusOutOfBounds, younger)
+}

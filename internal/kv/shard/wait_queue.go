@@ -61,8 +61,8 @@ func (l *leader) addWaiter(row *mvcc.Row, r *request) {
 	queue.waiters = slices.Insert(queue.waiters, index, added)
 	row.WaiterCount++
 	lockWaits.Inc()
-	if added.isGateChange() {
-		l.updateGateChangePriority(queue)
+	if added.isExclusiveChange() {
+		l.updateExclusiveChangePriority(queue)
 	}
 }
 
@@ -71,17 +71,17 @@ func (q *waitQueue) removeWaiters(shouldRemove func(*request) bool) {
 	q.row.WaiterCount = int32(len(q.waiters))
 }
 
-func (r *request) isGateChange() bool { return r.Op.IsPrewrite() && r.Kind == kv.SetGate }
+func (r *request) isExclusiveChange() bool { return r.Op.IsPrewrite() && r.Kind.IsExclusiveChange() }
 
-// updateGateChangePriority makes all requests that are younger than a waiting SetGate wait behind it.
-func (l *leader) updateGateChangePriority(queue *waitQueue) {
+// updateExclusiveChangePriority makes all requests that are younger than a waiting exclusive change wait behind it.
+func (l *leader) updateExclusiveChangePriority(queue *waitQueue) {
 	row := queue.row
-	formerPriority := row.GateChangePriority
-	row.GateChangePriority = 0
-	if index := slices.IndexFunc(queue.waiters, (*request).isGateChange); index >= 0 {
-		row.GateChangePriority = queue.waiters[index].Priority
+	formerPriority := row.ExclusiveChangePriority
+	row.ExclusiveChangePriority = 0
+	if index := slices.IndexFunc(queue.waiters, (*request).isExclusiveChange); index >= 0 {
+		row.ExclusiveChangePriority = queue.waiters[index].Priority
 	}
-	if formerPriority != 0 && row.GateChangePriority != formerPriority && len(queue.waiters) > 0 {
+	if formerPriority != 0 && row.ExclusiveChangePriority != formerPriority && len(queue.waiters) > 0 {
 		l.scheduleEvaluation(queue)
 	}
 }
@@ -139,7 +139,7 @@ func (l *leader) evaluateWaiters(queue *waitQueue) {
 		return reply.Status != mvcc.MustWait
 	})
 	queue.rolledBack = nil
-	l.updateGateChangePriority(queue)
+	l.updateExclusiveChangePriority(queue)
 }
 
 // pruneQueues drops expired waiters and reads, and empty queues.
@@ -149,7 +149,7 @@ func (l *leader) pruneQueues() {
 		waiterCount := len(queue.waiters)
 		queue.removeWaiters(func(w *request) bool { return l.now-w.receivedAt > waiterTimeout })
 		if len(queue.waiters) < waiterCount {
-			l.updateGateChangePriority(queue)
+			l.updateExclusiveChangePriority(queue)
 		}
 		if len(queue.waiters) > 0 {
 			return false

@@ -168,7 +168,7 @@ func (t *transaction) FindClosedWindow(priority flow.Priority) (closed *flow.Win
 		return closed
 	}
 	for i := range t.keys {
-		if window := t.findKeyWindow(i); window != nil && !new(t.getMutation(i)).IsIncrement() && t.keys[i].kind != kv.SetGate {
+		if window := t.findKeyWindow(i); window != nil && !new(t.getMutation(i)).IsIncrement() && !t.keys[i].kind.IsExclusiveChange() {
 			t.keyWindow = window
 			examineWindow(window, i)
 		}
