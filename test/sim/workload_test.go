@@ -163,6 +163,15 @@ func (w *workload) drawContents(orderID string) *jorvikv1.PlaceOrderRequest {
 		}
 		request.Lines = append(request.Lines, line)
 	}
+	if w.DrawBool(0.3) {
+		for _, line := range request.Lines {
+			line.Amount = new(request.Amount / int64(len(request.Lines)))
+		}
+		*request.Lines[0].Amount += request.Amount % int64(len(request.Lines))
+	}
+	if w.DrawBool(0.2) {
+		request.Metadata = map[string]string{"channel": drawElement(w.Random(), "", "app"), drawElement(w.Random(), "a", "z"): "1"}
+	}
 	return request
 }
 
@@ -197,13 +206,21 @@ func (w *workload) placeConflictingOrder() {
 		func() { request.ShopperId = other.ShopperId },
 		func() { request.CouponCode = other.CouponCode },
 		func() { request.SaleId = other.SaleId },
-		func() { request.Amount, request.IsFree = other.Amount, other.IsFree },
+		func() { request.Amount, request.IsFree = other.Amount, other.IsFree; removeLineAmounts(request) },
+		func() { removeLineAmounts(request) },
+		func() { request.Metadata = other.Metadata },
 		func() { request.HoldTimeoutMs = other.HoldTimeoutMs },
-		func() { request.Lines = other.Lines },
+		func() { request.Lines = other.Lines; removeLineAmounts(request) },
 		func() { request.Lines[0].Quantity++ },
 		func() { request.Lines[0].PerShopperLimit++ },
 	)()
 	w.placeOrder(request)
+}
+
+func removeLineAmounts(request *jorvikv1.PlaceOrderRequest) {
+	for _, line := range request.Lines {
+		line.Amount = nil
+	}
 }
 
 // placeOrder reacts to an unknown outcome as clients do: by repeating the call,

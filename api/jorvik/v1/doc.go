@@ -15,6 +15,8 @@ const (
 	MaxIdentifierSize = 128
 	// MaxLineCount is the most lines of one order.
 	MaxLineCount = 100
+	// MaxMetadataSize is the most bytes of the keys and values of one order's metadata.
+	MaxMetadataSize = 1024
 	// MaxBatchSize is the most orders, rows or keys of one message.
 	MaxBatchSize = 10_000
 	// MaxPartitionCount is the most parts that a listing is split into.

@@ -27,3 +27,17 @@ func GetReturnedQuantity(lines []*ReturnedLine, itemID string) int64 {
 	}
 	return 0
 }
+
+// BuildRequest returns the placement that has the order's contents. It shares the order's lines and metadata.
+func (x *Order) BuildRequest() *PlaceOrderRequest {
+	return &PlaceOrderRequest{
+		OrderId: x.OrderId, ShopperId: x.ShopperId, Lines: x.Lines, CouponCode: x.CouponCode, SaleId: x.SaleId,
+		Amount: x.Amount, IsFree: x.Amount == 0, HoldTimeoutMs: x.ComputeHoldTimeoutMs(), Metadata: x.Metadata,
+	}
+}
+
+// IsEqual reports whether other has the same fields. An absent amount differs from 0.
+func (x *OrderLine) IsEqual(other *OrderLine) bool {
+	return x.ItemId == other.ItemId && x.Quantity == other.Quantity && x.PerShopperLimit == other.PerShopperLimit &&
+		(x.Amount == nil) == (other.Amount == nil) && x.GetAmount() == other.GetAmount()
+}

@@ -213,8 +213,10 @@ type OrderLine struct {
 	// If positive, the most units of this item that the shopper may have across all held and captured
 	// orders of the same sale_id that set a limit for it.
 	PerShopperLimit int64 `protobuf:"varint,3,opt,name=per_shopper_limit,json=perShopperLimit,proto3" json:"per_shopper_limit,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The part of the order's amount for all units of this line. If any line has one, all do, and they add up to it.
+	Amount        *int64 `protobuf:"varint,4,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OrderLine) Reset() {
@@ -268,6 +270,13 @@ func (x *OrderLine) GetPerShopperLimit() int64 {
 	return 0
 }
 
+func (x *OrderLine) GetAmount() int64 {
+	if x != nil && x.Amount != nil {
+		return *x.Amount
+	}
+	return 0
+}
+
 type PlaceOrderRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	OrderId    string                 `protobuf:"bytes,1,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
@@ -282,7 +291,9 @@ type PlaceOrderRequest struct {
 	HoldTimeoutMs uint32 `protobuf:"varint,7,opt,name=hold_timeout_ms,json=holdTimeoutMs,proto3" json:"hold_timeout_ms,omitempty"`
 	// Confirms an amount of 0, which gRPC cannot distinguish from an omitted one. With another amount it
 	// gives INVALID_ARGUMENT. It is not part of the order's contents.
-	IsFree        bool `protobuf:"varint,8,opt,name=is_free,json=isFree,proto3" json:"is_free,omitempty"`
+	IsFree bool `protobuf:"varint,8,opt,name=is_free,json=isFree,proto3" json:"is_free,omitempty"`
+	// Optional. Up to 1,024 bytes of keys and values in all. It is part of the order's contents.
+	Metadata      map[string]string `protobuf:"bytes,9,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -371,6 +382,13 @@ func (x *PlaceOrderRequest) GetIsFree() bool {
 		return x.IsFree
 	}
 	return false
+}
+
+func (x *PlaceOrderRequest) GetMetadata() map[string]string {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
 }
 
 type PlaceOrderResponse struct {
@@ -976,6 +994,7 @@ type Order struct {
 	ReturnedLines  []*ReturnedLine        `protobuf:"bytes,13,rep,name=returned_lines,json=returnedLines,proto3" json:"returned_lines,omitempty"`       // The sums over all refunds, in the order of lines.
 	RefundCommitTs uint64                 `protobuf:"varint,14,opt,name=refund_commit_ts,json=refundCommitTs,proto3" json:"refund_commit_ts,omitempty"` // Of the latest refund, if any.
 	IsCapturedLate bool                   `protobuf:"varint,15,opt,name=is_captured_late,json=isCapturedLate,proto3" json:"is_captured_late,omitempty"` // A restored hold that was captured after expires_at, before ResumeExpiry.
+	Metadata       map[string]string      `protobuf:"bytes,16,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1113,6 +1132,13 @@ func (x *Order) GetIsCapturedLate() bool {
 		return x.IsCapturedLate
 	}
 	return false
+}
+
+func (x *Order) GetMetadata() map[string]string {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
 }
 
 type ReturnedLine struct {
@@ -4111,11 +4137,13 @@ var File_jorvik_v1_order_store_proto protoreflect.FileDescriptor
 
 const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\n" +
-	"\x1bjorvik/v1/order_store.proto\x12\tjorvik.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"l\n" +
+	"\x1bjorvik/v1/order_store.proto\x12\tjorvik.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x94\x01\n" +
 	"\tOrderLine\x12\x17\n" +
 	"\aitem_id\x18\x01 \x01(\tR\x06itemId\x12\x1a\n" +
 	"\bquantity\x18\x02 \x01(\x03R\bquantity\x12*\n" +
-	"\x11per_shopper_limit\x18\x03 \x01(\x03R\x0fperShopperLimit\"\x8c\x02\n" +
+	"\x11per_shopper_limit\x18\x03 \x01(\x03R\x0fperShopperLimit\x12\x1b\n" +
+	"\x06amount\x18\x04 \x01(\x03H\x00R\x06amount\x88\x01\x01B\t\n" +
+	"\a_amount\"\x91\x03\n" +
 	"\x11PlaceOrderRequest\x12\x19\n" +
 	"\border_id\x18\x01 \x01(\tR\aorderId\x12\x1d\n" +
 	"\n" +
@@ -4126,7 +4154,11 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\x06amount\x18\x05 \x01(\x03R\x06amount\x12\x17\n" +
 	"\asale_id\x18\x06 \x01(\tR\x06saleId\x12&\n" +
 	"\x0fhold_timeout_ms\x18\a \x01(\rR\rholdTimeoutMs\x12\x17\n" +
-	"\ais_free\x18\b \x01(\bR\x06isFree\"o\n" +
+	"\ais_free\x18\b \x01(\bR\x06isFree\x12F\n" +
+	"\bmetadata\x18\t \x03(\v2*.jorvik.v1.PlaceOrderRequest.MetadataEntryR\bmetadata\x1a;\n" +
+	"\rMetadataEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"o\n" +
 	"\x12PlaceOrderResponse\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x12.jorvik.v1.OutcomeR\aoutcome\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.jorvik.v1.OrderStateR\x05state\"\xaf\x01\n" +
@@ -4161,7 +4193,7 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\border_id\x18\x01 \x01(\tR\aorderId\"o\n" +
 	"\x12GetOutcomeResponse\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x12.jorvik.v1.OutcomeR\aoutcome\x12+\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x15.jorvik.v1.OrderStateR\x05state\"\xe2\x04\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x15.jorvik.v1.OrderStateR\x05state\"\xdb\x05\n" +
 	"\x05Order\x12\x19\n" +
 	"\border_id\x18\x01 \x01(\tR\aorderId\x12\x1d\n" +
 	"\n" +
@@ -4181,7 +4213,11 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\x0frefunded_amount\x18\f \x01(\x03R\x0erefundedAmount\x12>\n" +
 	"\x0ereturned_lines\x18\r \x03(\v2\x17.jorvik.v1.ReturnedLineR\rreturnedLines\x12(\n" +
 	"\x10refund_commit_ts\x18\x0e \x01(\x04R\x0erefundCommitTs\x12(\n" +
-	"\x10is_captured_late\x18\x0f \x01(\bR\x0eisCapturedLate\"C\n" +
+	"\x10is_captured_late\x18\x0f \x01(\bR\x0eisCapturedLate\x12:\n" +
+	"\bmetadata\x18\x10 \x03(\v2\x1e.jorvik.v1.Order.MetadataEntryR\bmetadata\x1a;\n" +
+	"\rMetadataEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"C\n" +
 	"\fReturnedLine\x12\x17\n" +
 	"\aitem_id\x18\x01 \x01(\tR\x06itemId\x12\x1a\n" +
 	"\bquantity\x18\x02 \x01(\x03R\bquantity\"\xe4\x01\n" +
@@ -4490,7 +4526,7 @@ func file_jorvik_v1_order_store_proto_rawDescGZIP() []byte {
 }
 
 var file_jorvik_v1_order_store_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_jorvik_v1_order_store_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
+var file_jorvik_v1_order_store_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
 var file_jorvik_v1_order_store_proto_goTypes = []any{
 	(OutcomeStatus)(0),                 // 0: jorvik.v1.OutcomeStatus
 	(RejectReason)(0),                  // 1: jorvik.v1.RejectReason
@@ -4559,122 +4595,126 @@ var file_jorvik_v1_order_store_proto_goTypes = []any{
 	(*SetAvailabilityResponse)(nil),    // 64: jorvik.v1.SetAvailabilityResponse
 	(*AdjustBalanceRequest)(nil),       // 65: jorvik.v1.AdjustBalanceRequest
 	(*AdjustBalanceResponse)(nil),      // 66: jorvik.v1.AdjustBalanceResponse
-	(*timestamppb.Timestamp)(nil),      // 67: google.protobuf.Timestamp
+	nil,                                // 67: jorvik.v1.PlaceOrderRequest.MetadataEntry
+	nil,                                // 68: jorvik.v1.Order.MetadataEntry
+	(*timestamppb.Timestamp)(nil),      // 69: google.protobuf.Timestamp
 }
 var file_jorvik_v1_order_store_proto_depIdxs = []int32{
 	3,  // 0: jorvik.v1.PlaceOrderRequest.lines:type_name -> jorvik.v1.OrderLine
-	6,  // 1: jorvik.v1.PlaceOrderResponse.outcome:type_name -> jorvik.v1.Outcome
-	2,  // 2: jorvik.v1.PlaceOrderResponse.state:type_name -> jorvik.v1.OrderState
-	0,  // 3: jorvik.v1.Outcome.status:type_name -> jorvik.v1.OutcomeStatus
-	1,  // 4: jorvik.v1.Outcome.reject_reason:type_name -> jorvik.v1.RejectReason
-	4,  // 5: jorvik.v1.PlaceOrdersRequest.orders:type_name -> jorvik.v1.PlaceOrderRequest
-	11, // 6: jorvik.v1.PlaceOrdersResponse.results:type_name -> jorvik.v1.PlaceOrderResult
-	4,  // 7: jorvik.v1.BatchPlaceOrdersRequest.orders:type_name -> jorvik.v1.PlaceOrderRequest
-	11, // 8: jorvik.v1.BatchPlaceOrdersResponse.results:type_name -> jorvik.v1.PlaceOrderResult
-	6,  // 9: jorvik.v1.PlaceOrderResult.outcome:type_name -> jorvik.v1.Outcome
-	2,  // 10: jorvik.v1.PlaceOrderResult.state:type_name -> jorvik.v1.OrderState
-	6,  // 11: jorvik.v1.ResolveOrderResponse.outcome:type_name -> jorvik.v1.Outcome
-	2,  // 12: jorvik.v1.ResolveOrderResponse.state:type_name -> jorvik.v1.OrderState
-	6,  // 13: jorvik.v1.GetOutcomeResponse.outcome:type_name -> jorvik.v1.Outcome
-	2,  // 14: jorvik.v1.GetOutcomeResponse.state:type_name -> jorvik.v1.OrderState
-	3,  // 15: jorvik.v1.Order.lines:type_name -> jorvik.v1.OrderLine
-	2,  // 16: jorvik.v1.Order.state:type_name -> jorvik.v1.OrderState
-	67, // 17: jorvik.v1.Order.placed_at:type_name -> google.protobuf.Timestamp
-	67, // 18: jorvik.v1.Order.expires_at:type_name -> google.protobuf.Timestamp
-	17, // 19: jorvik.v1.Order.returned_lines:type_name -> jorvik.v1.ReturnedLine
-	67, // 20: jorvik.v1.Item.opens_at:type_name -> google.protobuf.Timestamp
-	67, // 21: jorvik.v1.Item.closes_at:type_name -> google.protobuf.Timestamp
-	2,  // 22: jorvik.v1.Hold.state:type_name -> jorvik.v1.OrderState
-	16, // 23: jorvik.v1.CaptureOrderResponse.order:type_name -> jorvik.v1.Order
-	17, // 24: jorvik.v1.RefundOrderRequest.returned_lines:type_name -> jorvik.v1.ReturnedLine
-	16, // 25: jorvik.v1.RefundOrderResponse.order:type_name -> jorvik.v1.Order
-	16, // 26: jorvik.v1.CancelOrderResponse.order:type_name -> jorvik.v1.Order
-	6,  // 27: jorvik.v1.CancelOrderResponse.outcome:type_name -> jorvik.v1.Outcome
-	33, // 28: jorvik.v1.BatchCaptureOrdersResponse.results:type_name -> jorvik.v1.BatchResult
-	33, // 29: jorvik.v1.BatchCancelOrdersResponse.results:type_name -> jorvik.v1.BatchResult
-	2,  // 30: jorvik.v1.BatchResult.state:type_name -> jorvik.v1.OrderState
-	16, // 31: jorvik.v1.BatchResult.order:type_name -> jorvik.v1.Order
-	6,  // 32: jorvik.v1.BatchResult.outcome:type_name -> jorvik.v1.Outcome
-	21, // 33: jorvik.v1.ReadSnapshotRequest.hold_keys:type_name -> jorvik.v1.HoldKey
-	18, // 34: jorvik.v1.ReadSnapshotResponse.items:type_name -> jorvik.v1.Item
-	19, // 35: jorvik.v1.ReadSnapshotResponse.accounts:type_name -> jorvik.v1.Account
-	20, // 36: jorvik.v1.ReadSnapshotResponse.coupons:type_name -> jorvik.v1.Coupon
-	16, // 37: jorvik.v1.ReadSnapshotResponse.orders:type_name -> jorvik.v1.Order
-	22, // 38: jorvik.v1.ReadSnapshotResponse.holds:type_name -> jorvik.v1.Hold
-	18, // 39: jorvik.v1.BatchGetItemsResponse.items:type_name -> jorvik.v1.Item
-	18, // 40: jorvik.v1.WatchItemsResponse.items:type_name -> jorvik.v1.Item
-	2,  // 41: jorvik.v1.ListOrdersRequest.state:type_name -> jorvik.v1.OrderState
-	16, // 42: jorvik.v1.ListOrdersResponse.orders:type_name -> jorvik.v1.Order
-	16, // 43: jorvik.v1.WatchOrdersResponse.orders:type_name -> jorvik.v1.Order
-	22, // 44: jorvik.v1.ListHoldsResponse.holds:type_name -> jorvik.v1.Hold
-	18, // 45: jorvik.v1.ListItemsResponse.items:type_name -> jorvik.v1.Item
-	19, // 46: jorvik.v1.ListAccountsResponse.accounts:type_name -> jorvik.v1.Account
-	20, // 47: jorvik.v1.ListCouponsResponse.coupons:type_name -> jorvik.v1.Coupon
-	18, // 48: jorvik.v1.CreateItemsRequest.items:type_name -> jorvik.v1.Item
-	19, // 49: jorvik.v1.CreateAccountsRequest.accounts:type_name -> jorvik.v1.Account
-	67, // 50: jorvik.v1.SetAvailabilityRequest.opens_at:type_name -> google.protobuf.Timestamp
-	67, // 51: jorvik.v1.SetAvailabilityRequest.closes_at:type_name -> google.protobuf.Timestamp
-	4,  // 52: jorvik.v1.OrderService.PlaceOrder:input_type -> jorvik.v1.PlaceOrderRequest
-	7,  // 53: jorvik.v1.OrderService.PlaceOrders:input_type -> jorvik.v1.PlaceOrdersRequest
-	9,  // 54: jorvik.v1.OrderService.BatchPlaceOrders:input_type -> jorvik.v1.BatchPlaceOrdersRequest
-	12, // 55: jorvik.v1.OrderService.ResolveOrder:input_type -> jorvik.v1.ResolveOrderRequest
-	14, // 56: jorvik.v1.OrderService.GetOutcome:input_type -> jorvik.v1.GetOutcomeRequest
-	23, // 57: jorvik.v1.OrderService.CaptureOrder:input_type -> jorvik.v1.CaptureOrderRequest
-	25, // 58: jorvik.v1.OrderService.CancelOrder:input_type -> jorvik.v1.CancelOrderRequest
-	29, // 59: jorvik.v1.OrderService.BatchCaptureOrders:input_type -> jorvik.v1.BatchCaptureOrdersRequest
-	31, // 60: jorvik.v1.OrderService.BatchCancelOrders:input_type -> jorvik.v1.BatchCancelOrdersRequest
-	26, // 61: jorvik.v1.OrderService.RefundOrder:input_type -> jorvik.v1.RefundOrderRequest
-	34, // 62: jorvik.v1.OrderService.ReadSnapshot:input_type -> jorvik.v1.ReadSnapshotRequest
-	36, // 63: jorvik.v1.OrderService.GetOrder:input_type -> jorvik.v1.GetOrderRequest
-	43, // 64: jorvik.v1.OrderService.ListOrders:input_type -> jorvik.v1.ListOrdersRequest
-	45, // 65: jorvik.v1.OrderService.WatchOrders:input_type -> jorvik.v1.WatchOrdersRequest
-	47, // 66: jorvik.v1.OrderService.ListHolds:input_type -> jorvik.v1.ListHoldsRequest
-	55, // 67: jorvik.v1.CatalogService.CreateItems:input_type -> jorvik.v1.CreateItemsRequest
-	57, // 68: jorvik.v1.CatalogService.CreateAccounts:input_type -> jorvik.v1.CreateAccountsRequest
-	59, // 69: jorvik.v1.CatalogService.CreateCoupons:input_type -> jorvik.v1.CreateCouponsRequest
-	61, // 70: jorvik.v1.CatalogService.AdjustStock:input_type -> jorvik.v1.AdjustStockRequest
-	65, // 71: jorvik.v1.CatalogService.AdjustBalance:input_type -> jorvik.v1.AdjustBalanceRequest
-	63, // 72: jorvik.v1.CatalogService.SetAvailability:input_type -> jorvik.v1.SetAvailabilityRequest
-	38, // 73: jorvik.v1.CatalogService.GetItem:input_type -> jorvik.v1.GetItemRequest
-	39, // 74: jorvik.v1.CatalogService.BatchGetItems:input_type -> jorvik.v1.BatchGetItemsRequest
-	41, // 75: jorvik.v1.CatalogService.WatchItems:input_type -> jorvik.v1.WatchItemsRequest
-	37, // 76: jorvik.v1.CatalogService.GetAccount:input_type -> jorvik.v1.GetAccountRequest
-	49, // 77: jorvik.v1.CatalogService.ListItems:input_type -> jorvik.v1.ListItemsRequest
-	51, // 78: jorvik.v1.CatalogService.ListAccounts:input_type -> jorvik.v1.ListAccountsRequest
-	53, // 79: jorvik.v1.CatalogService.ListCoupons:input_type -> jorvik.v1.ListCouponsRequest
-	5,  // 80: jorvik.v1.OrderService.PlaceOrder:output_type -> jorvik.v1.PlaceOrderResponse
-	8,  // 81: jorvik.v1.OrderService.PlaceOrders:output_type -> jorvik.v1.PlaceOrdersResponse
-	10, // 82: jorvik.v1.OrderService.BatchPlaceOrders:output_type -> jorvik.v1.BatchPlaceOrdersResponse
-	13, // 83: jorvik.v1.OrderService.ResolveOrder:output_type -> jorvik.v1.ResolveOrderResponse
-	15, // 84: jorvik.v1.OrderService.GetOutcome:output_type -> jorvik.v1.GetOutcomeResponse
-	24, // 85: jorvik.v1.OrderService.CaptureOrder:output_type -> jorvik.v1.CaptureOrderResponse
-	28, // 86: jorvik.v1.OrderService.CancelOrder:output_type -> jorvik.v1.CancelOrderResponse
-	30, // 87: jorvik.v1.OrderService.BatchCaptureOrders:output_type -> jorvik.v1.BatchCaptureOrdersResponse
-	32, // 88: jorvik.v1.OrderService.BatchCancelOrders:output_type -> jorvik.v1.BatchCancelOrdersResponse
-	27, // 89: jorvik.v1.OrderService.RefundOrder:output_type -> jorvik.v1.RefundOrderResponse
-	35, // 90: jorvik.v1.OrderService.ReadSnapshot:output_type -> jorvik.v1.ReadSnapshotResponse
-	16, // 91: jorvik.v1.OrderService.GetOrder:output_type -> jorvik.v1.Order
-	44, // 92: jorvik.v1.OrderService.ListOrders:output_type -> jorvik.v1.ListOrdersResponse
-	46, // 93: jorvik.v1.OrderService.WatchOrders:output_type -> jorvik.v1.WatchOrdersResponse
-	48, // 94: jorvik.v1.OrderService.ListHolds:output_type -> jorvik.v1.ListHoldsResponse
-	56, // 95: jorvik.v1.CatalogService.CreateItems:output_type -> jorvik.v1.CreateItemsResponse
-	58, // 96: jorvik.v1.CatalogService.CreateAccounts:output_type -> jorvik.v1.CreateAccountsResponse
-	60, // 97: jorvik.v1.CatalogService.CreateCoupons:output_type -> jorvik.v1.CreateCouponsResponse
-	62, // 98: jorvik.v1.CatalogService.AdjustStock:output_type -> jorvik.v1.AdjustStockResponse
-	66, // 99: jorvik.v1.CatalogService.AdjustBalance:output_type -> jorvik.v1.AdjustBalanceResponse
-	64, // 100: jorvik.v1.CatalogService.SetAvailability:output_type -> jorvik.v1.SetAvailabilityResponse
-	18, // 101: jorvik.v1.CatalogService.GetItem:output_type -> jorvik.v1.Item
-	40, // 102: jorvik.v1.CatalogService.BatchGetItems:output_type -> jorvik.v1.BatchGetItemsResponse
-	42, // 103: jorvik.v1.CatalogService.WatchItems:output_type -> jorvik.v1.WatchItemsResponse
-	19, // 104: jorvik.v1.CatalogService.GetAccount:output_type -> jorvik.v1.Account
-	50, // 105: jorvik.v1.CatalogService.ListItems:output_type -> jorvik.v1.ListItemsResponse
-	52, // 106: jorvik.v1.CatalogService.ListAccounts:output_type -> jorvik.v1.ListAccountsResponse
-	54, // 107: jorvik.v1.CatalogService.ListCoupons:output_type -> jorvik.v1.ListCouponsResponse
-	80, // [80:108] is the sub-list for method output_type
-	52, // [52:80] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	67, // 1: jorvik.v1.PlaceOrderRequest.metadata:type_name -> jorvik.v1.PlaceOrderRequest.MetadataEntry
+	6,  // 2: jorvik.v1.PlaceOrderResponse.outcome:type_name -> jorvik.v1.Outcome
+	2,  // 3: jorvik.v1.PlaceOrderResponse.state:type_name -> jorvik.v1.OrderState
+	0,  // 4: jorvik.v1.Outcome.status:type_name -> jorvik.v1.OutcomeStatus
+	1,  // 5: jorvik.v1.Outcome.reject_reason:type_name -> jorvik.v1.RejectReason
+	4,  // 6: jorvik.v1.PlaceOrdersRequest.orders:type_name -> jorvik.v1.PlaceOrderRequest
+	11, // 7: jorvik.v1.PlaceOrdersResponse.results:type_name -> jorvik.v1.PlaceOrderResult
+	4,  // 8: jorvik.v1.BatchPlaceOrdersRequest.orders:type_name -> jorvik.v1.PlaceOrderRequest
+	11, // 9: jorvik.v1.BatchPlaceOrdersResponse.results:type_name -> jorvik.v1.PlaceOrderResult
+	6,  // 10: jorvik.v1.PlaceOrderResult.outcome:type_name -> jorvik.v1.Outcome
+	2,  // 11: jorvik.v1.PlaceOrderResult.state:type_name -> jorvik.v1.OrderState
+	6,  // 12: jorvik.v1.ResolveOrderResponse.outcome:type_name -> jorvik.v1.Outcome
+	2,  // 13: jorvik.v1.ResolveOrderResponse.state:type_name -> jorvik.v1.OrderState
+	6,  // 14: jorvik.v1.GetOutcomeResponse.outcome:type_name -> jorvik.v1.Outcome
+	2,  // 15: jorvik.v1.GetOutcomeResponse.state:type_name -> jorvik.v1.OrderState
+	3,  // 16: jorvik.v1.Order.lines:type_name -> jorvik.v1.OrderLine
+	2,  // 17: jorvik.v1.Order.state:type_name -> jorvik.v1.OrderState
+	69, // 18: jorvik.v1.Order.placed_at:type_name -> google.protobuf.Timestamp
+	69, // 19: jorvik.v1.Order.expires_at:type_name -> google.protobuf.Timestamp
+	17, // 20: jorvik.v1.Order.returned_lines:type_name -> jorvik.v1.ReturnedLine
+	68, // 21: jorvik.v1.Order.metadata:type_name -> jorvik.v1.Order.MetadataEntry
+	69, // 22: jorvik.v1.Item.opens_at:type_name -> google.protobuf.Timestamp
+	69, // 23: jorvik.v1.Item.closes_at:type_name -> google.protobuf.Timestamp
+	2,  // 24: jorvik.v1.Hold.state:type_name -> jorvik.v1.OrderState
+	16, // 25: jorvik.v1.CaptureOrderResponse.order:type_name -> jorvik.v1.Order
+	17, // 26: jorvik.v1.RefundOrderRequest.returned_lines:type_name -> jorvik.v1.ReturnedLine
+	16, // 27: jorvik.v1.RefundOrderResponse.order:type_name -> jorvik.v1.Order
+	16, // 28: jorvik.v1.CancelOrderResponse.order:type_name -> jorvik.v1.Order
+	6,  // 29: jorvik.v1.CancelOrderResponse.outcome:type_name -> jorvik.v1.Outcome
+	33, // 30: jorvik.v1.BatchCaptureOrdersResponse.results:type_name -> jorvik.v1.BatchResult
+	33, // 31: jorvik.v1.BatchCancelOrdersResponse.results:type_name -> jorvik.v1.BatchResult
+	2,  // 32: jorvik.v1.BatchResult.state:type_name -> jorvik.v1.OrderState
+	16, // 33: jorvik.v1.BatchResult.order:type_name -> jorvik.v1.Order
+	6,  // 34: jorvik.v1.BatchResult.outcome:type_name -> jorvik.v1.Outcome
+	21, // 35: jorvik.v1.ReadSnapshotRequest.hold_keys:type_name -> jorvik.v1.HoldKey
+	18, // 36: jorvik.v1.ReadSnapshotResponse.items:type_name -> jorvik.v1.Item
+	19, // 37: jorvik.v1.ReadSnapshotResponse.accounts:type_name -> jorvik.v1.Account
+	20, // 38: jorvik.v1.ReadSnapshotResponse.coupons:type_name -> jorvik.v1.Coupon
+	16, // 39: jorvik.v1.ReadSnapshotResponse.orders:type_name -> jorvik.v1.Order
+	22, // 40: jorvik.v1.ReadSnapshotResponse.holds:type_name -> jorvik.v1.Hold
+	18, // 41: jorvik.v1.BatchGetItemsResponse.items:type_name -> jorvik.v1.Item
+	18, // 42: jorvik.v1.WatchItemsResponse.items:type_name -> jorvik.v1.Item
+	2,  // 43: jorvik.v1.ListOrdersRequest.state:type_name -> jorvik.v1.OrderState
+	16, // 44: jorvik.v1.ListOrdersResponse.orders:type_name -> jorvik.v1.Order
+	16, // 45: jorvik.v1.WatchOrdersResponse.orders:type_name -> jorvik.v1.Order
+	22, // 46: jorvik.v1.ListHoldsResponse.holds:type_name -> jorvik.v1.Hold
+	18, // 47: jorvik.v1.ListItemsResponse.items:type_name -> jorvik.v1.Item
+	19, // 48: jorvik.v1.ListAccountsResponse.accounts:type_name -> jorvik.v1.Account
+	20, // 49: jorvik.v1.ListCouponsResponse.coupons:type_name -> jorvik.v1.Coupon
+	18, // 50: jorvik.v1.CreateItemsRequest.items:type_name -> jorvik.v1.Item
+	19, // 51: jorvik.v1.CreateAccountsRequest.accounts:type_name -> jorvik.v1.Account
+	69, // 52: jorvik.v1.SetAvailabilityRequest.opens_at:type_name -> google.protobuf.Timestamp
+	69, // 53: jorvik.v1.SetAvailabilityRequest.closes_at:type_name -> google.protobuf.Timestamp
+	4,  // 54: jorvik.v1.OrderService.PlaceOrder:input_type -> jorvik.v1.PlaceOrderRequest
+	7,  // 55: jorvik.v1.OrderService.PlaceOrders:input_type -> jorvik.v1.PlaceOrdersRequest
+	9,  // 56: jorvik.v1.OrderService.BatchPlaceOrders:input_type -> jorvik.v1.BatchPlaceOrdersRequest
+	12, // 57: jorvik.v1.OrderService.ResolveOrder:input_type -> jorvik.v1.ResolveOrderRequest
+	14, // 58: jorvik.v1.OrderService.GetOutcome:input_type -> jorvik.v1.GetOutcomeRequest
+	23, // 59: jorvik.v1.OrderService.CaptureOrder:input_type -> jorvik.v1.CaptureOrderRequest
+	25, // 60: jorvik.v1.OrderService.CancelOrder:input_type -> jorvik.v1.CancelOrderRequest
+	29, // 61: jorvik.v1.OrderService.BatchCaptureOrders:input_type -> jorvik.v1.BatchCaptureOrdersRequest
+	31, // 62: jorvik.v1.OrderService.BatchCancelOrders:input_type -> jorvik.v1.BatchCancelOrdersRequest
+	26, // 63: jorvik.v1.OrderService.RefundOrder:input_type -> jorvik.v1.RefundOrderRequest
+	34, // 64: jorvik.v1.OrderService.ReadSnapshot:input_type -> jorvik.v1.ReadSnapshotRequest
+	36, // 65: jorvik.v1.OrderService.GetOrder:input_type -> jorvik.v1.GetOrderRequest
+	43, // 66: jorvik.v1.OrderService.ListOrders:input_type -> jorvik.v1.ListOrdersRequest
+	45, // 67: jorvik.v1.OrderService.WatchOrders:input_type -> jorvik.v1.WatchOrdersRequest
+	47, // 68: jorvik.v1.OrderService.ListHolds:input_type -> jorvik.v1.ListHoldsRequest
+	55, // 69: jorvik.v1.CatalogService.CreateItems:input_type -> jorvik.v1.CreateItemsRequest
+	57, // 70: jorvik.v1.CatalogService.CreateAccounts:input_type -> jorvik.v1.CreateAccountsRequest
+	59, // 71: jorvik.v1.CatalogService.CreateCoupons:input_type -> jorvik.v1.CreateCouponsRequest
+	61, // 72: jorvik.v1.CatalogService.AdjustStock:input_type -> jorvik.v1.AdjustStockRequest
+	65, // 73: jorvik.v1.CatalogService.AdjustBalance:input_type -> jorvik.v1.AdjustBalanceRequest
+	63, // 74: jorvik.v1.CatalogService.SetAvailability:input_type -> jorvik.v1.SetAvailabilityRequest
+	38, // 75: jorvik.v1.CatalogService.GetItem:input_type -> jorvik.v1.GetItemRequest
+	39, // 76: jorvik.v1.CatalogService.BatchGetItems:input_type -> jorvik.v1.BatchGetItemsRequest
+	41, // 77: jorvik.v1.CatalogService.WatchItems:input_type -> jorvik.v1.WatchItemsRequest
+	37, // 78: jorvik.v1.CatalogService.GetAccount:input_type -> jorvik.v1.GetAccountRequest
+	49, // 79: jorvik.v1.CatalogService.ListItems:input_type -> jorvik.v1.ListItemsRequest
+	51, // 80: jorvik.v1.CatalogService.ListAccounts:input_type -> jorvik.v1.ListAccountsRequest
+	53, // 81: jorvik.v1.CatalogService.ListCoupons:input_type -> jorvik.v1.ListCouponsRequest
+	5,  // 82: jorvik.v1.OrderService.PlaceOrder:output_type -> jorvik.v1.PlaceOrderResponse
+	8,  // 83: jorvik.v1.OrderService.PlaceOrders:output_type -> jorvik.v1.PlaceOrdersResponse
+	10, // 84: jorvik.v1.OrderService.BatchPlaceOrders:output_type -> jorvik.v1.BatchPlaceOrdersResponse
+	13, // 85: jorvik.v1.OrderService.ResolveOrder:output_type -> jorvik.v1.ResolveOrderResponse
+	15, // 86: jorvik.v1.OrderService.GetOutcome:output_type -> jorvik.v1.GetOutcomeResponse
+	24, // 87: jorvik.v1.OrderService.CaptureOrder:output_type -> jorvik.v1.CaptureOrderResponse
+	28, // 88: jorvik.v1.OrderService.CancelOrder:output_type -> jorvik.v1.CancelOrderResponse
+	30, // 89: jorvik.v1.OrderService.BatchCaptureOrders:output_type -> jorvik.v1.BatchCaptureOrdersResponse
+	32, // 90: jorvik.v1.OrderService.BatchCancelOrders:output_type -> jorvik.v1.BatchCancelOrdersResponse
+	27, // 91: jorvik.v1.OrderService.RefundOrder:output_type -> jorvik.v1.RefundOrderResponse
+	35, // 92: jorvik.v1.OrderService.ReadSnapshot:output_type -> jorvik.v1.ReadSnapshotResponse
+	16, // 93: jorvik.v1.OrderService.GetOrder:output_type -> jorvik.v1.Order
+	44, // 94: jorvik.v1.OrderService.ListOrders:output_type -> jorvik.v1.ListOrdersResponse
+	46, // 95: jorvik.v1.OrderService.WatchOrders:output_type -> jorvik.v1.WatchOrdersResponse
+	48, // 96: jorvik.v1.OrderService.ListHolds:output_type -> jorvik.v1.ListHoldsResponse
+	56, // 97: jorvik.v1.CatalogService.CreateItems:output_type -> jorvik.v1.CreateItemsResponse
+	58, // 98: jorvik.v1.CatalogService.CreateAccounts:output_type -> jorvik.v1.CreateAccountsResponse
+	60, // 99: jorvik.v1.CatalogService.CreateCoupons:output_type -> jorvik.v1.CreateCouponsResponse
+	62, // 100: jorvik.v1.CatalogService.AdjustStock:output_type -> jorvik.v1.AdjustStockResponse
+	66, // 101: jorvik.v1.CatalogService.AdjustBalance:output_type -> jorvik.v1.AdjustBalanceResponse
+	64, // 102: jorvik.v1.CatalogService.SetAvailability:output_type -> jorvik.v1.SetAvailabilityResponse
+	18, // 103: jorvik.v1.CatalogService.GetItem:output_type -> jorvik.v1.Item
+	40, // 104: jorvik.v1.CatalogService.BatchGetItems:output_type -> jorvik.v1.BatchGetItemsResponse
+	42, // 105: jorvik.v1.CatalogService.WatchItems:output_type -> jorvik.v1.WatchItemsResponse
+	19, // 106: jorvik.v1.CatalogService.GetAccount:output_type -> jorvik.v1.Account
+	50, // 107: jorvik.v1.CatalogService.ListItems:output_type -> jorvik.v1.ListItemsResponse
+	52, // 108: jorvik.v1.CatalogService.ListAccounts:output_type -> jorvik.v1.ListAccountsResponse
+	54, // 109: jorvik.v1.CatalogService.ListCoupons:output_type -> jorvik.v1.ListCouponsResponse
+	82, // [82:110] is the sub-list for method output_type
+	54, // [54:82] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_jorvik_v1_order_store_proto_init() }
@@ -4682,6 +4722,7 @@ func file_jorvik_v1_order_store_proto_init() {
 	if File_jorvik_v1_order_store_proto != nil {
 		return
 	}
+	file_jorvik_v1_order_store_proto_msgTypes[0].OneofWrappers = []any{}
 	file_jorvik_v1_order_store_proto_msgTypes[60].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -4689,7 +4730,7 @@ func file_jorvik_v1_order_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jorvik_v1_order_store_proto_rawDesc), len(file_jorvik_v1_order_store_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   64,
+			NumMessages:   66,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

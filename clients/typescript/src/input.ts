@@ -90,10 +90,14 @@ function getRules(schema: DescMessage): MessageRules {
   return rules;
 }
 
-function parseMessage(schema: DescMessage, input: unknown, path: string): Message {
+function parseObject(input: unknown, path: string): Record<string, unknown> {
   // The tag excludes null, arrays, maps and promises, whose fields would all be absent.
   if (Object.prototype.toString.call(input) !== "[object Object]") throw createValueError(path, input, "an object");
-  const values = input as Record<string, unknown>;
+  return input as Record<string, unknown>;
+}
+
+function parseMessage(schema: DescMessage, input: unknown, path: string): Message {
+  const values = parseObject(input, path);
   const { fields, requiredNames } = getRules(schema);
   const message: Message & Record<string, unknown> = create(schema);
   for (const name of Object.keys(values)) {
@@ -116,6 +120,7 @@ function parseMessage(schema: DescMessage, input: unknown, path: string): Messag
 
 function createFieldParser(field: DescField): Parser {
   const parseElement = createElementParser(field);
+  if (field.fieldKind === "map") return createMapParser(parseElement);
   if (field.fieldKind !== "list") return parseElement;
   return (value, path) => {
     if (!Array.isArray(value)) throw createValueError(path, value, "an array");
@@ -126,21 +131,29 @@ function createFieldParser(field: DescField): Parser {
   };
 }
 
+function createMapParser(parseValue: Parser): Parser {
+  return (input, path) =>
+    Object.fromEntries(
+      Object.entries(parseObject(input, path)).map(([key, value]) => [
+        parseString(key, `a key of ${path}`) as string,
+        parseValue(value, `${path}[${JSON.stringify(key)}]`),
+      ]),
+    );
+}
+
 function createElementParser(field: DescField): Parser {
   const { message: schema, enum: enumSchema, scalar } = field;
-  if (field.fieldKind !== "map") {
-    if (schema?.typeName === TimestampSchema.typeName) return parseTimestamp;
-    if (schema !== undefined) return (value, path) => parseMessage(schema, value, path);
-    if (enumSchema !== undefined) {
-      return createCheck(`a value of ${enumSchema.name}`, (value) =>
-        enumSchema.values.some(({ number }) => number === value),
-      );
-    }
-    if (scalar === ScalarType.BOOL) return createCheck("a boolean", (value) => typeof value === "boolean");
-    if (scalar === ScalarType.STRING) return parseString;
-    const range = integerRanges.get(scalar);
-    if (range !== undefined) return createIntegerParser(range);
+  if (schema?.typeName === TimestampSchema.typeName) return parseTimestamp;
+  if (schema !== undefined) return (value, path) => parseMessage(schema, value, path);
+  if (enumSchema !== undefined) {
+    return createCheck(`a value of ${enumSchema.name}`, (value) =>
+      enumSchema.values.some(({ number }) => number === value),
+    );
   }
+  if (scalar === ScalarType.BOOL) return createCheck("a boolean", (value) => typeof value === "boolean");
+  if (scalar === ScalarType.STRING) return parseString;
+  const range = integerRanges.get(scalar);
+  if (range !== undefined) return createIntegerParser(range);
   return (_, path) => {
     throw new JorvikError(Code.INVALID_ARGUMENT, `${path} has a type that this client does not support`);
   };

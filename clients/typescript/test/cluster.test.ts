@@ -66,14 +66,17 @@ test("a shop's calls, with TLS and a token", async (t) => {
     assert.deepEqual(await client.createItems([{ itemId: "lamp", stock: 3 }]), []);
     assert.deepEqual(await client.createCoupons(["WELCOME"]), []);
     assert.deepEqual(await client.createCoupons(["WELCOME"]), ["WELCOME"]);
-    const request = { ...createOrder("paid", "lamp", 2), couponCode: "WELCOME" };
+    const plain = createOrder("paid", "lamp", 2);
+    const lines = plain.lines.map((line) => ({ ...line, amount: plain.amount }));
+    const request = { ...plain, lines, couponCode: "WELCOME", metadata: { channel: "app" } };
     const [placed, repeated] = [await client.placeOrder(request), await client.placeOrder(request)];
     assert(placed.status === "committed" && repeated.status === "committed");
     assert.deepEqual([repeated.outcome, repeated.state], [placed.outcome, OrderState.HELD]);
-    const changed = await client.placeOrder({ ...request, amount: 1 });
+    const changed = await client.placeOrder({ ...request, metadata: {} });
     assert(changed.status === "refused" && changed.error.code === Code.ALREADY_EXISTS);
 
-    assert.equal((await client.captureOrder("paid")).state, OrderState.CAPTURED);
+    const { state, metadata, lines: capturedLines } = await client.captureOrder("paid");
+    assert.deepEqual([state, metadata, capturedLines[0]?.amount], [OrderState.CAPTURED, request.metadata, 200n]);
     await assert.rejects(client.cancelOrder("paid"), { code: Code.FAILED_PRECONDITION, isUnknown: false });
     const refund = {
       requestId: "refund",

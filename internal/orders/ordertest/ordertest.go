@@ -23,6 +23,15 @@ func DrawRequest(t *rapid.T) *jorvikv1.PlaceOrderRequest {
 			ItemId: itemID, Quantity: rapid.Int64Min(1).Draw(t, "quantity"), PerShopperLimit: rapid.Int64Min(0).Draw(t, "limit"),
 		})
 	}
+	if rapid.Bool().Draw(t, "has line amounts") {
+		remainder := request.Amount
+		for _, line := range request.Lines[1:] {
+			line.Amount = new(rapid.Int64Range(0, remainder).Draw(t, "line amount"))
+			remainder -= *line.Amount
+		}
+		request.Lines[0].Amount = &remainder
+	}
+	request.Metadata = rapid.MapOfN(optional, optional, 0, 3).Draw(t, "metadata")
 	return request
 }
 

@@ -1,7 +1,6 @@
 package rules
 
 import (
-	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/kv/txn"
 	"github.com/jorvik-market/jorvik/internal/orders/schema"
@@ -49,8 +48,5 @@ func buildRecordFence(primary, record []byte, mutationIndex int, failure kv.Stat
 	if err != nil {
 		return nil, err
 	}
-	return BuildRejectionFence(&jorvikv1.PlaceOrderRequest{
-		ShopperId: order.ShopperId, Lines: order.Lines, CouponCode: order.CouponCode, SaleId: order.SaleId,
-		Amount: order.Amount, HoldTimeoutMs: order.ComputeHoldTimeoutMs(),
-	}, mutationIndex, failure), nil
+	return BuildRejectionFence(order.BuildRequest(), mutationIndex, failure), nil
 }

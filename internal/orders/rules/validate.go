@@ -1,6 +1,8 @@
 package rules
 
 import (
+	"unicode/utf8"
+
 	"github.com/cespare/xxhash/v2"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
@@ -30,7 +32,47 @@ func ValidatePlacement(request *jorvikv1.PlaceOrderRequest) error {
 	case request.Amount > 0 && request.IsFree:
 		return apierror.NewInvalidError("amount is %d, but is_free is set", request.Amount)
 	}
-	return validateLines(request.Lines)
+	if err := validateLines(request.Lines); err != nil {
+		return err
+	}
+	if err := validateLineAmounts(request); err != nil || len(request.Metadata) == 0 {
+		return err
+	}
+	return validateMetadata(request.Metadata)
+}
+
+func validateLineAmounts(request *jorvikv1.PlaceOrderRequest) error {
+	hasAmounts, remainder := request.Lines[0].Amount != nil, request.Amount
+	for index, line := range request.Lines {
+		switch amount := line.GetAmount(); {
+		case hasAmounts != (line.Amount != nil):
+			return apierror.NewInvalidError("only one of lines[0] and lines[%d] has an amount; set it in all lines or in none", index)
+		case amount < 0:
+			return apierror.NewInvalidError("lines[%d].amount is %d; the minimum is 0", index, amount)
+		case amount > remainder:
+			return apierror.NewInvalidError("the amounts of the lines add up to more than amount, which is %d", request.Amount)
+		default:
+			remainder -= amount
+		}
+	}
+	if hasAmounts && remainder > 0 {
+		return apierror.NewInvalidError("the amounts of the lines add up to %d, but amount is %d", request.Amount-remainder, request.Amount)
+	}
+	return nil
+}
+
+func validateMetadata(metadata map[string]string) error {
+	size, isText := 0, true
+	for key, value := range metadata {
+		size, isText = size+len(key)+len(value), isText && utf8.ValidString(key) && utf8.ValidString(value)
+	}
+	switch {
+	case size > jorvikv1.MaxMetadataSize:
+		return apierror.NewInvalidError("the keys and values of metadata exceed the maximum of %d bytes", jorvikv1.MaxMetadataSize)
+	case !isText:
+		return apierror.NewInvalidError("a key or value of metadata is not valid UTF-8")
+	}
+	return nil
 }
 
 func validateLines(lines []*jorvikv1.OrderLine) error {

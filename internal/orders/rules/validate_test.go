@@ -53,6 +53,12 @@ func TestValidationNamesTheField(t *testing.T) {
 		"lines[0].item_id is required":       func(r *request) { r.Lines[0] = nil },
 		"lines[0].quantity is 0":             func(r *request) { r.Lines[0].Quantity = 0 },
 		"lines[0].per_shopper_limit is -1":   func(r *request) { r.Lines[0].PerShopperLimit = -1 },
+		"lines[0].amount is -1":              func(r *request) { r.Lines[0].Amount = new(int64(-1)) },
+		"add up to 0, but amount is 1":       func(r *request) { r.Lines[0].Amount = new(int64(0)) },
+		"add up to more than amount":         func(r *request) { r.Lines[0].Amount = new(int64(2)) },
+		"only one of lines[0] and lines[1]":  func(r *request) { r.Lines = newLines(2); r.Lines[1].Amount = new(int64(1)) },
+		"exceed the maximum of 1024 bytes":   func(r *request) { r.Metadata = map[string]string{"k": strings.Repeat("v", 1024)} },
+		"metadata is not valid UTF-8":        func(r *request) { r.Metadata = map[string]string{"k": "\xff"} },
 		`lines[1].item_id "i" repeats lines`: func(r *request) { r.Lines = slices.Repeat(r.Lines, 2) },
 	} {
 		invalid := &request{OrderId: "o", ShopperId: "s", Amount: 1, Lines: []*jorvikv1.OrderLine{{ItemId: "i", Quantity: 1}}}

@@ -44,7 +44,7 @@ func EncodeRejectionFence(reason jorvikv1.RejectReason, request *jorvikv1.PlaceO
 	return append(wire.AppendUint64(fence, ComputeFingerprint(request)), itemID...)
 }
 
-// ComputeFingerprint hashes what HasSameContents compares. The lines' hashes are
+// ComputeFingerprint hashes what HasSameContents compares. The hashes of lines and metadata entries are
 // added, so their order is not significant. A collision can only report a
 // rejection for an order that was not placed.
 func ComputeFingerprint(request *jorvikv1.PlaceOrderRequest) uint64 {
@@ -55,6 +55,10 @@ func ComputeFingerprint(request *jorvikv1.PlaceOrderRequest) uint64 {
 	}
 	if request.HoldTimeoutMs != 0 {
 		fingerprint += xxhash.Sum64(wire.AppendUvarint(buffer[:0], uint64(request.HoldTimeoutMs)))
+	}
+	for key, value := range request.Metadata {
+		// Neither a header nor a line starts with 0, which would be an empty identifier.
+		fingerprint += xxhash.Sum64(appendMetadataEntry(append(buffer[:0], 0), key, value))
 	}
 	return fingerprint
 }

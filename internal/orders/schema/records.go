@@ -1,9 +1,7 @@
 package schema
 
 import (
-	"cmp"
 	"math"
-	"slices"
 	"time"
 	"unsafe"
 
@@ -19,8 +17,9 @@ import (
 // Stored values. Strings have a length prefix and integers are varints.
 //
 //	order:   state and flags, [commit_ts of the placement, unless held],
-//	         [hold timeout, if flagged], [refunds, if flagged], shopper ID,
-//	         coupon code, sale ID, amount, (item ID, quantity, limit)...
+//	         [hold timeout], [options], [refunds], [metadata], shopper ID,
+//	         coupon code, sale ID, amount, (item ID, quantity, limit, [amount])...
+//	metadata: length, (key, value)..., sorted by key
 //	refunds: length, commit_ts of the capture, amount, the returned quantity of each line
 //	hold:    state, amount
 //	coupon:  the ID of the order that redeemed it, without a prefix, or nothing
@@ -41,35 +40,13 @@ const (
 	flagHasRefunds = 0x20
 	// flagIsCapturedLate marks a restored hold that was captured after its expiry.
 	flagIsCapturedLate = 0x40
+	// flagHasOptions adds a byte with further flags, the options.
+	flagHasOptions = 0x80
+
+	optionHasLineAmounts = 0x01
+	optionHasMetadata    = 0x02
+	knownOptions         = optionHasLineAmounts | optionHasMetadata
 )
-
-// AppendHeldRecord appends the record that a placement inserts. Its commit_ts
-// is that of the version.
-func AppendHeldRecord(buffer []byte, request *jorvikv1.PlaceOrderRequest) []byte {
-	if request.HoldTimeoutMs == 0 {
-		buffer = append(buffer, byte(StateHeld))
-	} else {
-		buffer = wire.AppendUvarint(append(buffer, byte(StateHeld)|flagHasTimeout), uint64(request.HoldTimeoutMs))
-	}
-	buffer = appendOrderHeader(buffer, request)
-	for _, line := range request.Lines {
-		buffer = appendLine(buffer, line)
-	}
-	return buffer
-}
-
-func appendOrderHeader(buffer []byte, request *jorvikv1.PlaceOrderRequest) []byte {
-	buffer = wire.AppendBytes(buffer, request.ShopperId)
-	buffer = wire.AppendBytes(buffer, request.CouponCode)
-	buffer = wire.AppendBytes(buffer, request.SaleId)
-	return wire.AppendUvarint(buffer, uint64(request.Amount))
-}
-
-func appendLine(buffer []byte, line *jorvikv1.OrderLine) []byte {
-	buffer = wire.AppendBytes(buffer, line.ItemId)
-	buffer = wire.AppendUvarint(buffer, uint64(line.Quantity))
-	return wire.AppendUvarint(buffer, uint64(line.PerShopperLimit))
-}
 
 // AppendFinalRecord appends the record that replaces held after a capture, a
 // cancellation or an expiry.
@@ -85,7 +62,7 @@ func EncodeRefundedRecord(captured []byte, order *jorvikv1.Order) []byte {
 		refunds = wire.AppendUvarint(refunds, uint64(jorvikv1.GetReturnedQuantity(order.ReturnedLines, line.ItemId)))
 	}
 	reader := wire.NewReader(captured)
-	readRecordTimes(&reader, 0)
+	readRecordHead(&reader, 0)
 	record := append([]byte{captured[0] | flagHasRefunds}, captured[1:len(captured)-reader.Len()]...)
 	if captured[0]&flagHasRefunds != 0 {
 		reader.Bytes()
@@ -106,20 +83,33 @@ func decodeRefunds(order *jorvikv1.Order, refunds []byte) bool {
 	return reader.Err() == nil && reader.Len() == 0 && order.State == StateCaptured
 }
 
-// readRecordTimes reads what precedes the refunds, in the version that committed at versionTS. expiry is zero without a timeout.
-func readRecordTimes(reader *wire.Reader, versionTS keyspace.Timestamp) (state jorvikv1.OrderState, commitTS, expiry keyspace.Timestamp) {
-	first := reader.Byte()
-	if state, commitTS = parseState(first&^(flagHasTimeout|flagHasRefunds|flagIsCapturedLate), reader), versionTS; state != StateHeld {
-		commitTS = keyspace.Timestamp(reader.Uint64())
+// recordHead is what precedes the refunds in a record.
+type recordHead struct {
+	flags, options byte
+	state          jorvikv1.OrderState
+	// expiry is zero without a timeout.
+	placementTS, expiry keyspace.Timestamp
+}
+
+// readRecordHead reads the version that committed at versionTS.
+func readRecordHead(reader *wire.Reader, versionTS keyspace.Timestamp) (head recordHead) {
+	head.flags, head.placementTS = reader.Byte(), versionTS
+	if head.state = parseState(head.flags&stateMask, reader); head.state != StateHeld {
+		head.placementTS = keyspace.Timestamp(reader.Uint64())
 	}
-	if first&flagHasTimeout == 0 {
-		return state, commitTS, 0
+	if head.flags&flagHasTimeout != 0 {
+		timeoutMs := reader.Uvarint()
+		if timeoutMs == 0 || timeoutMs > math.MaxUint32 {
+			reader.Fail()
+		}
+		head.expiry = keyspace.NewTimestamp(head.placementTS.Time().Add(time.Duration(timeoutMs) * time.Millisecond))
 	}
-	timeoutMs := reader.Uvarint()
-	if timeoutMs == 0 || timeoutMs > math.MaxUint32 {
-		reader.Fail()
+	if head.flags&flagHasOptions != 0 {
+		if head.options = reader.Byte(); head.options&^knownOptions != 0 {
+			reader.Fail()
+		}
 	}
-	return state, commitTS, keyspace.NewTimestamp(commitTS.Time().Add(time.Duration(timeoutMs) * time.Millisecond))
+	return head
 }
 
 // GetExpiry is the kv.ExpiryFunc of the cluster: an order falls due at the first timestamp of its
@@ -129,19 +119,18 @@ func GetExpiry(key, value []byte, commitTS keyspace.Timestamp) (expiry keyspace.
 		return 0, false
 	}
 	reader := wire.NewReader(value)
-	state, _, expiry := readRecordTimes(&reader, commitTS)
-	return expiry, state == StateHeld
+	head := readRecordHead(&reader, commitTS)
+	return head.expiry, head.state == StateHeld
 }
 
 // GetCaptureDeadline returns the lowest commit_ts at which a capture may not write record, which is that of
 // expires_at. It is zero if the hold has no timeout, or if no capture before expires_at writes such a record.
 func GetCaptureDeadline(record []byte) keyspace.Timestamp {
-	if len(record) == 0 || record[0] != byte(StateCaptured)|flagHasTimeout {
+	if len(record) == 0 || record[0]&^flagHasOptions != byte(StateCaptured)|flagHasTimeout {
 		return 0
 	}
 	reader := wire.NewReader(record)
-	_, _, expiry := readRecordTimes(&reader, 0)
-	return expiry
+	return readRecordHead(&reader, 0).expiry
 }
 
 // DecodeOrder decodes the version of an order record that committed at versionTS.
@@ -180,7 +169,8 @@ func (b *OrderBuffer) DecodeText(orderID, text string, versionTS keyspace.Timest
 		end := len(record) - reader.Len()
 		return text[end-size : end]
 	}
-	state, commitTS, expiry := readRecordTimes(&reader, versionTS)
+	head := readRecordHead(&reader, versionTS)
+	state, commitTS, expiry := head.state, head.placementTS, head.expiry
 	*order = jorvikv1.Order{OrderId: orderID, State: state, CommitTs: uint64(commitTS), PlacedAt: setTime(&b.placedAt, commitTS)}
 	if state != StateHeld {
 		order.StateCommitTs = uint64(versionTS)
@@ -194,6 +184,14 @@ func (b *OrderBuffer) DecodeText(orderID, text string, versionTS keyspace.Timest
 	if hasRefunds {
 		refunds = reader.Bytes()
 	}
+	if head.options&optionHasMetadata != 0 {
+		order.Metadata = map[string]string{}
+		for size := reader.Uvarint(); size > 0 && reader.Err() == nil; {
+			unreadSize, key := reader.Len(), readString()
+			order.Metadata[key] = readString()
+			size -= uint64(unreadSize - reader.Len())
+		}
+	}
 	order.ShopperId, order.CouponCode, order.SaleId = readString(), readString(), readString()
 	order.Amount, order.Lines = int64(reader.Uvarint()), b.firstLinePointer[:0]
 	for reader.Len() > 0 {
@@ -202,6 +200,9 @@ func (b *OrderBuffer) DecodeText(orderID, text string, versionTS keyspace.Timest
 			line = new(jorvikv1.OrderLine)
 		}
 		line.ItemId, line.Quantity, line.PerShopperLimit = readString(), int64(reader.Uvarint()), int64(reader.Uvarint())
+		if line.Amount = nil; head.options&optionHasLineAmounts != 0 {
+			line.Amount = new(int64(reader.Uvarint()))
+		}
 		order.Lines = append(order.Lines, line)
 	}
 	if reader.Err() != nil || len(order.Lines) == 0 || hasRefunds && !decodeRefunds(order, refunds) {
@@ -217,24 +218,6 @@ func DecodeOrderRow(row kv.Row) (*jorvikv1.Order, error) { return new(OrderBuffe
 func (b *OrderBuffer) DecodeRow(row kv.Row) (*jorvikv1.Order, error) {
 	orderID, _, _ := SplitKey(row.Key)
 	return b.Decode(decodeOrderID(orderID), row.Value, row.CommitTS)
-}
-
-// HasSameContents reports whether request would have placed order. The order of
-// the lines is not significant.
-func HasSameContents(order *jorvikv1.Order, request *jorvikv1.PlaceOrderRequest) bool {
-	return order.ShopperId == request.ShopperId && order.CouponCode == request.CouponCode &&
-		order.SaleId == request.SaleId && order.Amount == request.Amount && order.ComputeHoldTimeoutMs() == request.HoldTimeoutMs &&
-		(hasEqualLines(order.Lines, request.Lines) || hasEqualLines(sortLines(order.Lines), sortLines(request.Lines)))
-}
-
-func hasEqualLines(first, second []*jorvikv1.OrderLine) bool {
-	return slices.EqualFunc(first, second, func(a, b *jorvikv1.OrderLine) bool {
-		return a.ItemId == b.ItemId && a.Quantity == b.Quantity && a.PerShopperLimit == b.PerShopperLimit
-	})
-}
-
-func sortLines(lines []*jorvikv1.OrderLine) []*jorvikv1.OrderLine {
-	return slices.SortedFunc(slices.Values(lines), func(a, b *jorvikv1.OrderLine) int { return cmp.Compare(a.ItemId, b.ItemId) })
 }
 
 // AppendHold appends the value of an order's hold.

@@ -20,6 +20,7 @@ func TestRecordRoundTrip(t *testing.T) {
 		expected := &jorvikv1.Order{
 			OrderId: request.OrderId, ShopperId: request.ShopperId, Lines: request.Lines, CouponCode: request.CouponCode,
 			SaleId: request.SaleId, Amount: request.Amount, State: StateHeld, CommitTs: 5, PlacedAt: &timestamppb.Timestamp{},
+			Metadata: request.Metadata,
 		}
 		if request.HoldTimeoutMs != 0 {
 			expected.ExpiresAt = timestamppb.New(time.UnixMilli(int64(request.HoldTimeoutMs)))
@@ -45,7 +46,7 @@ func FuzzStoredValues(f *testing.F) {
 	f.Add(EncodeRejectionFence(jorvikv1.RejectReason_REJECT_REASON_SOLD_OUT, request, "i"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if order, err := DecodeOrder("o", data, 1); err == nil {
-			request := &jorvikv1.PlaceOrderRequest{ShopperId: order.ShopperId, CouponCode: order.CouponCode, SaleId: order.SaleId, Amount: order.Amount, Lines: order.Lines}
+			request := order.BuildRequest()
 			again, err := DecodeOrder("o", AppendHeldRecord(nil, request), 1)
 			require.NoError(t, err)
 			require.True(t, HasSameContents(again, request))

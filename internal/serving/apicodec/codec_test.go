@@ -20,6 +20,9 @@ func fillMessage(random *rand.Rand, message protoreflect.Message) {
 		number := random.Uint64() >> random.IntN(64)
 		switch field := fields.Get(index); {
 		case random.IntN(4) == 0:
+		case field.IsMap():
+			key := protoreflect.ValueOf(strings.Repeat("k", random.IntN(3))).MapKey()
+			message.Mutable(field).Map().Set(key, protoreflect.ValueOf(strings.Repeat("v", random.IntN(140))))
 		case field.IsList():
 			for range random.IntN(4) {
 				fillMessage(random, message.Mutable(field).List().AppendMutable().Message())

@@ -15,10 +15,15 @@ const (
 	TagSaleID      = 6<<3 | BytesType
 	TagHoldTimeout = 7<<3 | VarintType
 	TagIsFree      = 8<<3 | VarintType
+	TagMetadata    = 9<<3 | BytesType
 
 	TagItemID          = 1<<3 | BytesType
 	TagQuantity        = 2<<3 | VarintType
 	TagPerShopperLimit = 3<<3 | VarintType
+	TagLineAmount      = 4<<3 | VarintType
+
+	tagEntryKey   = 1<<3 | BytesType
+	tagEntryValue = 2<<3 | BytesType
 )
 
 // The tags of PlaceOrderResult after TagOrderID, and those of Outcome.
@@ -37,7 +42,7 @@ const (
 
 // DecodeLine overwrites line with the current field of order. Its item_id is a part of text, a copy of the reader's data.
 func DecodeLine(order *FieldReader, text string, line *jorvikv1.OrderLine) {
-	line.ItemId, line.Quantity, line.PerShopperLimit = "", 0, 0
+	line.ItemId, line.Quantity, line.PerShopperLimit, line.Amount = "", 0, 0, nil
 	var fields FieldReader
 	for fields.OpenField(order); fields.Next(); {
 		switch fields.Tag {
@@ -47,9 +52,26 @@ func DecodeLine(order *FieldReader, text string, line *jorvikv1.OrderLine) {
 			line.Quantity = int64(fields.Varint)
 		case TagPerShopperLimit:
 			line.PerShopperLimit = int64(fields.Varint)
+		case TagLineAmount:
+			line.Amount = new(int64(fields.Varint))
 		}
 	}
 	order.fail(fields.Err)
+}
+
+// DecodeMapEntry returns the current field of outer, an entry of a map of strings, as parts of text.
+func DecodeMapEntry(outer *FieldReader, text string) (key, value string) {
+	var fields FieldReader
+	for fields.OpenField(outer); fields.Next(); {
+		switch fields.Tag {
+		case tagEntryKey:
+			key = fields.GetString(text)
+		case tagEntryValue:
+			value = fields.GetString(text)
+		}
+	}
+	outer.fail(fields.Err)
+	return key, value
 }
 
 // PlacementResults receives a PlaceOrdersResponse from jorvikv1.Codec. Each response overwrites the results of the last.

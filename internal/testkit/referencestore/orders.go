@@ -78,6 +78,7 @@ func (s *Store) applyOrder(request *jorvikv1.PlaceOrderRequest) *jorvikv1.Outcom
 	order := &jorvikv1.Order{
 		OrderId: request.OrderId, ShopperId: request.ShopperId, Lines: request.Lines, CouponCode: request.CouponCode,
 		Amount: request.Amount, SaleId: request.SaleId, CommitTs: s.clock, State: jorvikv1.OrderState_ORDER_STATE_HELD,
+		Metadata: request.Metadata,
 	}
 	placedAt := keyspace.Timestamp(s.clock).Time()
 	if order.PlacedAt = timestamppb.New(placedAt); request.HoldTimeoutMs != 0 {

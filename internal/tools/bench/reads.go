@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
@@ -128,13 +129,11 @@ func containsEffects(response *jorvikv1.ReadSnapshotResponse, placed *jorvikv1.P
 // MatchesRequest reports whether record has the contents of placed, with its lines in any order.
 func MatchesRequest(record *jorvikv1.Order, placed *jorvikv1.PlaceOrderRequest) bool {
 	for _, expected := range placed.Lines {
-		if !slices.ContainsFunc(record.GetLines(), func(actual *jorvikv1.OrderLine) bool {
-			return actual.ItemId == expected.ItemId && actual.Quantity == expected.Quantity && actual.PerShopperLimit == expected.PerShopperLimit
-		}) {
+		if !slices.ContainsFunc(record.GetLines(), expected.IsEqual) {
 			return false
 		}
 	}
 	return len(record.GetLines()) == len(placed.Lines) && record.OrderId == placed.OrderId && record.ShopperId == placed.ShopperId &&
 		record.CouponCode == placed.CouponCode && record.Amount == placed.Amount && record.SaleId == placed.SaleId &&
-		record.ComputeHoldTimeoutMs() == placed.HoldTimeoutMs
+		record.ComputeHoldTimeoutMs() == placed.HoldTimeoutMs && maps.Equal(record.Metadata, placed.Metadata)
 }

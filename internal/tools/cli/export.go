@@ -65,6 +65,7 @@ func newExportOrdersCommand() *cobra.Command {
 		header: []string{
 			"order_id", "shopper_id", "sale_id", "state", "line_number", "item_id", "quantity", "per_shopper_limit",
 			"amount", "coupon_code", "commit_ts", "state_commit_ts", "placed_at", "expires_at", "refunded_amount", "returned_quantity",
+			"line_amount", "metadata",
 		},
 		list: func(store *client.Client, ctx context.Context, snapshotTS uint64) iter.Seq2[*jorvikv1.Order, error] {
 			return store.ListOrders(ctx, snapshotTS, *filter)
@@ -84,7 +85,12 @@ func newExportOrdersCommand() *cobra.Command {
 
 func getOrderRecords(order *jorvikv1.Order) (records [][]string) {
 	amount, refundedAmount := order.Amount, order.RefundedAmount
+	metadata := csvimport.EscapeText(formatMetadata(order.Metadata))
 	for index, line := range order.Lines {
+		lineAmount := ""
+		if line.Amount != nil {
+			lineAmount = formatInteger(*line.Amount)
+		}
 		records = append(records, []string{
 			csvimport.EscapeText(order.OrderId), csvimport.EscapeText(order.ShopperId), csvimport.EscapeText(order.SaleId),
 			formatOrderState(order.State), strconv.Itoa(index + 1),
@@ -92,6 +98,7 @@ func getOrderRecords(order *jorvikv1.Order) (records [][]string) {
 			formatInteger(amount), csvimport.EscapeText(order.CouponCode),
 			strconv.FormatUint(order.CommitTs, 10), strconv.FormatUint(order.StateCommitTs, 10), formatTimestamp(order.CommitTs), formatExpiry(order),
 			formatInteger(refundedAmount), formatInteger(jorvikv1.GetReturnedQuantity(order.ReturnedLines, line.ItemId)),
+			lineAmount, metadata,
 		})
 		amount, refundedAmount = 0, 0 // So that the sum of a column is the sum over orders.
 	}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
@@ -142,7 +143,30 @@ func formatOrder(order *jorvikv1.Order) string {
 		fmt.Sprintf("\nstate\t%s\nshopper_id\t%s\nitems\t%s\namount\t%d",
 			formatOrderState(order.State), order.ShopperId, formatOrderLines(order.Lines), order.Amount) +
 		formatOptionalField("coupon_code", order.CouponCode) + formatOptionalField("sale_id", order.SaleId) +
-		formatOptionalField("expires_at", formatExpiry(order)) + formatRefunds(order)
+		formatOptionalField("expires_at", formatExpiry(order)) + formatOptionalField("line_amounts", formatLineAmounts(order.Lines)) +
+		formatOptionalField("metadata", formatMetadata(order.Metadata)) + formatRefunds(order)
+}
+
+func formatLineAmounts(lines []*jorvikv1.OrderLine) string {
+	var texts []string
+	for _, line := range lines {
+		if line.Amount != nil {
+			texts = append(texts, fmt.Sprintf("%s=%d", line.ItemId, *line.Amount))
+		}
+	}
+	return strings.Join(texts, " ")
+}
+
+// formatMetadata returns a JSON object on one line, or nothing if metadata is empty.
+func formatMetadata(metadata map[string]string) string {
+	if len(metadata) == 0 {
+		return ""
+	}
+	var text strings.Builder
+	encoder := json.NewEncoder(&text)
+	encoder.SetEscapeHTML(false)
+	_ = encoder.Encode(metadata) // Strings always encode.
+	return strings.TrimSuffix(text.String(), "\n")
 }
 
 // formatExpiry returns nothing for a hold without a timeout.

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -17,7 +16,7 @@ import (
 
 func newOrderPlaceCommand() *cobra.Command {
 	request := &jorvikv1.PlaceOrderRequest{}
-	var items, limits []string
+	var items, limits, lineAmounts, metadata []string
 	var holdTimeout time.Duration
 	cmd := newClientCommand(&cobra.Command{
 		Use:   "place --order-id ID --shopper-id ID --item ID[=QUANTITY]... --amount N",
@@ -26,15 +25,23 @@ func newOrderPlaceCommand() *cobra.Command {
 Exit status: 0 held or captured; 1 rejected, aborted, cancelled, expired or refused; 3 unknown.`,
 		Example: `  jorvik order place --order-id order-1 --shopper-id alice --item lamp --amount 1999
   jorvik order place --order-id order-2 --shopper-id bob --item lamp=2 --item rug --amount 8997 \
-    --coupon-code WELCOME-1 --sale-id midnight --per-shopper-limit lamp=2 --hold-timeout 15m`,
+    --coupon-code WELCOME-1 --sale-id midnight --per-shopper-limit lamp=2 --hold-timeout 15m \
+    --line-amount lamp=3998 --line-amount rug=4999 --metadata channel=app`,
 		Args: cobra.NoArgs,
 		PreRunE: func(*cobra.Command, []string) (err error) {
 			if request.HoldTimeoutMs = uint32(holdTimeout.Milliseconds()); time.Duration(request.HoldTimeoutMs)*time.Millisecond != holdTimeout {
 				return fmt.Errorf("--hold-timeout is %v, expected whole milliseconds from 0 to %v", holdTimeout, math.MaxUint32*time.Millisecond)
 			}
 			request.IsFree = request.Amount == 0 // --amount is required.
-			request.Lines, err = parseOrderLines(items, limits)
-			return err
+			if request.Lines, err = parseOrderLines(items, limits); err != nil {
+				return err
+			}
+			if request.Metadata, err = parseMetadata(metadata); err != nil {
+				return err
+			}
+			return setLineFields(request.Lines, "--line-amount", lineAmounts, 0, func(line *jorvikv1.OrderLine, amount int64) {
+				line.Amount = &amount
+			})
 		},
 	}, func(cmd *cobra.Command, store *client.Client, flags *clientFlags) error {
 		switch result := store.PlaceOrder(cmd.Context(), request); result.Status {
@@ -54,6 +61,8 @@ Exit status: 0 held or captured; 1 rejected, aborted, cancelled, expired or refu
 	flags.StringVar(&request.CouponCode, "coupon-code", "", "redeem the one-time coupon `CODE`")
 	flags.StringVar(&request.SaleId, "sale-id", "", "`ID` of the sale, which is the scope of --per-shopper-limit")
 	flags.StringArrayVar(&limits, "per-shopper-limit", nil, "the most units of an item that the shopper may buy in the sale, `ID=N`")
+	flags.StringArrayVar(&lineAmounts, "line-amount", nil, "the part of --amount for all units of an item, `ID=N`; for every item or none")
+	flags.StringArrayVar(&metadata, "metadata", nil, "store `KEY=VALUE` with the order; repeatable")
 	flags.DurationVar(&holdTimeout, "hold-timeout", 0, "expire the order if it is still held after `DURATION`; 0s means never")
 	requireFlags(cmd, "order-id", "shopper-id", "item", "amount")
 	return cmd
@@ -67,38 +76,58 @@ func parseOrderLines(items, limits []string) (lines []*jorvikv1.OrderLine, err e
 		}
 		lines = append(lines, line)
 	}
-	hasLimit := map[string]bool{}
-	for _, limit := range limits {
-		itemID, count, err := parseItemCount(limit)
+	return lines, setLineFields(lines, "--per-shopper-limit", limits, 1, func(line *jorvikv1.OrderLine, limit int64) {
+		line.PerShopperLimit = limit
+	})
+}
+
+// setLineFields calls set with the line and the number of each of the arguments of flag, which have the form ID=N.
+func setLineFields(lines []*jorvikv1.OrderLine, flag string, arguments []string, minNumber int64, set func(*jorvikv1.OrderLine, int64)) error {
+	isSet := map[string]bool{}
+	for _, argument := range arguments {
+		itemID, number, err := parseItemCount(argument, minNumber)
 		if err != nil {
-			return nil, fmt.Errorf("--per-shopper-limit %q: %w", limit, err)
+			return fmt.Errorf("%s %q: %w", flag, argument, err)
 		}
 		index := slices.IndexFunc(lines, func(line *jorvikv1.OrderLine) bool { return line.ItemId == itemID })
 		if index < 0 {
-			return nil, fmt.Errorf("--per-shopper-limit %q: no --item has the ID %q", limit, itemID)
+			return fmt.Errorf("%s %q: no --item has the ID %q", flag, argument, itemID)
 		}
-		if hasLimit[itemID] {
-			return nil, fmt.Errorf("--per-shopper-limit %q: the item %q already has a limit", limit, itemID)
+		if isSet[itemID] {
+			return fmt.Errorf("%s %q: the flag repeats the item %q", flag, argument, itemID)
 		}
-		lines[index].PerShopperLimit, hasLimit[itemID] = count, true
+		set(lines[index], number)
+		isSet[itemID] = true
 	}
-	return lines, nil
+	return nil
+}
+
+func parseMetadata(arguments []string) (map[string]string, error) {
+	metadata := map[string]string{}
+	for _, argument := range arguments {
+		key, value, hasValue := strings.Cut(argument, "=")
+		if _, isRepeated := metadata[key]; isRepeated || !hasValue {
+			return nil, fmt.Errorf("--metadata %q: expected KEY=VALUE, with each key once", argument)
+		}
+		metadata[key] = value
+	}
+	return metadata, nil
 }
 
 func parseOrderLine(text string) (line *jorvikv1.OrderLine, err error) {
 	line = &jorvikv1.OrderLine{ItemId: text, Quantity: 1}
 	if strings.Contains(text, "=") {
-		line.ItemId, line.Quantity, err = parseItemCount(text)
+		line.ItemId, line.Quantity, err = parseItemCount(text, 1)
 	}
 	return line, err
 }
 
 // parseItemCount splits at the last "=", because an item ID may contain one.
-func parseItemCount(text string) (itemID string, count int64, err error) {
+func parseItemCount(text string, minCount int64) (itemID string, count int64, err error) {
 	index := strings.LastIndex(text, "=")
 	count, err = strconv.ParseInt(text[index+1:], 10, 64)
-	if index < 1 || err != nil || count < 1 {
-		return "", 0, errors.New("expected ID=N, where N is a positive integer")
+	if index < 1 || err != nil || count < minCount {
+		return "", 0, fmt.Errorf("expected ID=N, where N is an integer of at least %d", minCount)
 	}
 	return text[:index], count, nil
 }

@@ -69,8 +69,20 @@ func TestRefundShowsInTheOrderAndPassesTheAudit(t *testing.T) {
 		assert.Regexp(t, `refunded_amount +100\nreturned_items +\S*rug=1\n`, s.run(0, "order refund --request-id @1 --order-id @1 --amount 100 --item @rug").stdout)
 	}
 	assert.Contains(t, s.run(1, "order refund --request-id @2 --order-id @1 --item @lamp=3").stderr, "would have exceeded")
-	assert.Regexp(t, `,refunded_amount,returned_quantity\n.*lamp.*,100,0\n.*rug.*,0,1\n$`, s.run(0, "export orders --shopper-id @alice").stdout)
+	assert.Regexp(t, `,refunded_amount,returned_quantity,.*\n.*lamp.*,100,0,,\n.*rug.*,0,1,,\n$`, s.run(0, "export orders --shopper-id @alice").stdout)
 	s.run(0, "audit")
+}
+
+func TestLineAmountsAndMetadataShowInTheOrderAndItsExport(t *testing.T) {
+	s := newShell(t)
+	s.importCatalog()
+	const place = "order place --order-id @1 --shopper-id @alice --item @lamp=2 --item @rug --amount 300 --line-amount @lamp=300"
+	assert.Contains(t, s.run(1, place).stderr, "set it in all lines or in none")
+	assert.Contains(t, s.run(2, place+" --metadata channel").stderr, "expected KEY=VALUE")
+	s.run(0, place+" --line-amount @rug=0 --metadata url=a?b=<c>&d")
+	assert.Regexp(t, `line_amounts +\S*lamp=300 \S*rug=0\nmetadata +\{"url":"a\?b=<c>&d"}\n`, s.run(0, "order get --order-id @1").stdout)
+	exported := s.run(0, "export orders --shopper-id @alice").stdout
+	assert.Regexp(t, `line_amount,metadata.*\n.*lamp.*,300,"\{""url"":""a\?b=<c>&d""}".*\n.*rug.*,0,"\{""url`, exported)
 }
 
 func TestAdjustIsAppliedOncePerRequestID(t *testing.T) {

@@ -38,10 +38,10 @@ func TestInvalidCommandLineExitsWithUsageStatus(t *testing.T) {
 		"order list --state lost":                      "expected held, captured, cancelled or expired",
 		"item adjust --item-id a --delta 1":            "request-id",
 		place + "--item lamp":                          "order-id",
-		place + "--order-id a --item lamp=0":           "positive integer",
+		place + "--order-id a --item lamp=0":           "an integer of at least 1",
 		place + "--order-id a --item lamp --per-shopper-limit rug=1": "no --item",
 
-		place + "--order-id a --item lamp --per-shopper-limit lamp=1 --per-shopper-limit lamp=9": "already has a limit",
+		place + "--order-id a --item lamp --per-shopper-limit lamp=1 --per-shopper-limit lamp=9": "repeats the item",
 	} {
 		result := runCommand(t, "", append([]string{}, strings.Fields(commandLine)...)...)
 		assert.Equal(t, 2, result.exitStatus, commandLine)

@@ -117,7 +117,7 @@ func getContents(record *jorvikv1.Order) *jorvikv1.PlaceOrderRequest {
 	return &jorvikv1.PlaceOrderRequest{
 		OrderId: record.OrderId, ShopperId: record.ShopperId, Lines: record.Lines,
 		CouponCode: record.CouponCode, Amount: record.Amount, SaleId: record.SaleId, HoldTimeoutMs: record.ComputeHoldTimeoutMs(),
-		IsFree: record.Amount == 0,
+		IsFree: record.Amount == 0, Metadata: record.Metadata,
 	}
 }
 

@@ -22,6 +22,8 @@ const (
 	// An order of a stream has a message, a transaction and a result. A line has up to two mutations.
 	OrderCost = 1536
 	LineCost  = 512
+	// MetadataEntrySize is what an entry of a map adds to the size of its request, for its slot in the decoded map.
+	MetadataEntrySize = 32
 	// StoredOrderCost is for the largest order: stored, decoded and encoded.
 	StoredOrderCost = 48 << 10
 	// ScanCost is a shard's largest answer to a scan, and MaxPageCost a decoded page of the shortest lines.

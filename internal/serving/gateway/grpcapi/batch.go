@@ -73,6 +73,11 @@ func measureBatch(message []byte, maxCost int64, spans []orderSpan) (extent batc
 				if err := line.SkipFields(); err != nil {
 					return extent, err
 				}
+			case order.Tag == apicodec.TagMetadata:
+				line.OpenField(&order)
+				if err := line.SkipFields(); err != nil {
+					return extent, err
+				}
 			}
 		}
 		if order.Err != nil {
@@ -88,12 +93,12 @@ func measureBatch(message []byte, maxCost int64, spans []orderSpan) (extent batc
 	return extent, nil
 }
 
-// GetRequest implements order.PlacementBatch without an allocation, where the generated decoder makes seven.
-// Of an order with too many lines it keeps one line more than validation accepts.
+// GetRequest implements order.PlacementBatch without an allocation for a plain order, where the generated decoder makes seven.
+// Of an order with too many lines it keeps one line more than validation accepts, and likewise of its metadata.
 func (b *orderBatch) GetRequest(index int, buffer *order.RequestBuffer) *jorvikv1.PlaceOrderRequest {
-	request, lineCount := &buffer.Request, 0
+	request, lineCount, metadataSize := &buffer.Request, 0, 0
 	request.OrderId, request.ShopperId, request.CouponCode, request.SaleId = "", "", "", ""
-	request.Amount, request.HoldTimeoutMs, request.IsFree = 0, 0, false
+	request.Amount, request.HoldTimeoutMs, request.IsFree, request.Metadata = 0, 0, false, nil
 	data := unsafe.Slice(unsafe.StringData(b.text), len(b.text)) // An apicodec.FieldReader does not write.
 	var fields apicodec.FieldReader
 	for fields.Open(data, int(b.spans[index].start), int(b.spans[index].end)); fields.Next(); {
@@ -112,6 +117,11 @@ func (b *orderBatch) GetRequest(index int, buffer *order.RequestBuffer) *jorvikv
 			request.HoldTimeoutMs = uint32(fields.Varint)
 		case apicodec.TagIsFree:
 			request.IsFree = fields.Varint != 0
+		case apicodec.TagMetadata:
+			if metadataSize <= jorvikv1.MaxMetadataSize {
+				key, value := apicodec.DecodeMapEntry(&fields, b.text)
+				metadataSize += setMetadata(request, key, value)
+			}
 		case apicodec.TagLine:
 			if lineCount > jorvikv1.MaxLineCount {
 				continue
@@ -125,4 +135,16 @@ func (b *orderBatch) GetRequest(index int, buffer *order.RequestBuffer) *jorvikv
 	}
 	request.Lines = buffer.Lines[:lineCount]
 	return request
+}
+
+// setMetadata returns the number of bytes by which the keys and values of request's metadata have grown.
+func setMetadata(request *jorvikv1.PlaceOrderRequest, key, value string) (growth int) {
+	if request.Metadata == nil {
+		request.Metadata = map[string]string{}
+	}
+	former, isReplaced := request.Metadata[key]
+	if request.Metadata[key] = value; isReplaced {
+		return len(value) - len(former)
+	}
+	return len(key) + len(value)
 }

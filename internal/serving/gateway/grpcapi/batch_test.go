@@ -38,9 +38,10 @@ func decodeMessage(message []byte, maxCost int64) (orders []*jorvikv1.PlaceOrder
 		batch := &orderBatch{text: string(message[:extent.size]), spans: spans[:extent.orderCount]}
 		for index := range batch.spans {
 			// Another order remains in the buffer.
-			buffer := &order.RequestBuffer{Lines: []*jorvikv1.OrderLine{{ItemId: "other", Quantity: 7, PerShopperLimit: 7}}}
+			buffer := &order.RequestBuffer{Lines: []*jorvikv1.OrderLine{{ItemId: "other", Quantity: 7, PerShopperLimit: 7, Amount: new(int64(7))}}}
 			buffer.Request = jorvikv1.PlaceOrderRequest{
 				OrderId: "a", ShopperId: "b", CouponCode: "c", SaleId: "d", Amount: 1, HoldTimeoutMs: 2, IsFree: true,
+				Metadata: map[string]string{"other": "e"},
 			}
 			if orders = append(orders, batch.GetRequest(index, buffer)); buffer.Request.OrderId != batch.GetOrderID(index) {
 				return nil, fmt.Errorf("order ID %q differs from %q in the request", batch.GetOrderID(index), buffer.Request.OrderId)
@@ -62,6 +63,8 @@ func FuzzOrderBatch(f *testing.F) {
 	f.Add(encodeOrders(f, 3, 2))
 	f.Add(encodeOrders(f, 2, jorvikv1.MaxLineCount+5))
 	f.Add(encodeOrders(f, 1, 1)[:20])
+	// A line with the amount 0, and metadata with a repeated key and an absent one.
+	f.Add([]byte("\x0a\x17\x1a\x02\x20\x00\x4a\x06\x0a\x01k\x12\x01v\x4a\x03\x0a\x01k\x4a\x04\x12\x02vw"))
 	f.Add([]byte{0x0a, 0x07, 0x08, 0x01, 0x7d, 1, 2, 3, 4, 0x13, 0x14}) // A wrong wire type, unknown fields and a group.
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var expected jorvikv1.PlaceOrdersRequest
@@ -77,6 +80,9 @@ func FuzzOrderBatch(f *testing.F) {
 		for index, actual := range orders {
 			expectedOrder := expected.Orders[index]
 			expectedOrder.Lines = expectedOrder.Lines[:min(len(expectedOrder.Lines), jorvikv1.MaxLineCount+1)]
+			if proto.Size(expectedOrder) > jorvikv1.MaxMetadataSize { // The decoder may have stopped at excessive metadata.
+				expectedOrder.Metadata, actual.Metadata = nil, nil
+			}
 			require.True(t, proto.Equal(expectedOrder, actual), "expected %v, actual %v", expectedOrder, actual)
 		}
 	})

@@ -218,25 +218,37 @@ func (c *call) RecvMsg(request any) error {
 	}
 	if c.memory.IsHealthCheck {
 		c.memory.EndClientWait() // A watch may be idle.
-	} else if err := c.memory.AcceptRequest(size, countProtobufFields(message.ReadOnlyData(), request)); err != nil {
-		return err
+	} else {
+		fieldCount, entryCount := countProtobufFields(message.ReadOnlyData(), request)
+		if err := c.memory.AcceptRequest(size+budget.MetadataEntrySize*entryCount, fieldCount); err != nil {
+			return err
+		}
 	}
 	return convertDecodingError(jorvikv1.Codec{}.Unmarshal(mem.BufferSlice{message}, request))
 }
 
-// countProtobufFields counts the top-level fields, and in a batch of orders the lines after each order's first. No other unary
-// request has a repeated field below those. It stops above budget.MaxFieldCount, and leaves malformed data to the decoder.
-func countProtobufFields(data []byte, request any) (fieldCount int) {
+// countProtobufFields counts the top-level fields, and in a batch of orders the lines after each order's first and,
+// apart, the entries of metadata. No other unary request has a repeated field below those.
+// It stops above budget.MaxFieldCount, and leaves malformed data to the decoder.
+func countProtobufFields(data []byte, request any) (fieldCount, entryCount int) {
 	_, hasOrders := request.(*jorvikv1.BatchPlaceOrdersRequest)
 	var fields apicodec.FieldReader
 	for fields.Open(data, 0, len(data)); fieldCount <= budget.MaxFieldCount && fields.Next(); {
 		lineCount := 0
 		if hasOrders && fields.Tag == apicodec.TagElement {
-			lineCount, _ = apicodec.CountFields(data[fields.ValueStart:fields.Offset], apicodec.TagLine, budget.MaxFieldCount)
+			var order apicodec.FieldReader
+			for order.OpenField(&fields); order.Next(); {
+				switch order.Tag {
+				case apicodec.TagLine:
+					lineCount++
+				case apicodec.TagMetadata:
+					entryCount++
+				}
+			}
 		}
 		fieldCount += max(lineCount, 1)
 	}
-	return fieldCount
+	return fieldCount, entryCount
 }
 
 func convertDecodingError(err error) error {

@@ -14,7 +14,8 @@ const batchJSON = `{"orders": [` + shortOrderJSON + `, ` + fullOrderJSON + `,` +
 
 func TestPlainBatchTakesTheShortcut(t *testing.T) {
 	require.True(t, decodePlainBatch(batchJSON, new(jorvikv1.BatchPlaceOrdersRequest)))
-	require.Equal(t, 4, countJSONFields([]byte(batchJSON), true))
+	fieldCount, entryCount := countJSONFields([]byte(batchJSON), true)
+	require.Equal(t, []int{4, 1}, []int{fieldCount, entryCount})
 }
 
 func FuzzPlainBatchDecoderMatchesGeneralDecoder(f *testing.F) {

@@ -51,6 +51,9 @@ func (s *plainScanner) scanOrder(request *jorvikv1.PlaceOrderRequest) {
 			s.requireCondition(timeoutMs <= math.MaxUint32)
 			request.HoldTimeoutMs = uint32(timeoutMs)
 			return 7
+		case "metadata":
+			request.Metadata = s.scanMetadata()
+			return 9
 		}
 		return 0
 	})
@@ -92,12 +95,29 @@ func (s *plainScanner) scanLines() (lines []*jorvikv1.OrderLine) {
 			case "per_shopper_limit":
 				line.PerShopperLimit = s.scanInteger()
 				return 3
+			case "amount":
+				line.Amount = new(s.scanInteger())
+				return 4
 			}
 			return 0
 		})
 	}
 	s.requireByte(']')
 	return lines
+}
+
+func (s *plainScanner) scanMetadata() map[string]string {
+	metadata := map[string]string{}
+	s.requireByte('{')
+	for hasEntry := true; hasEntry; hasEntry = s.consumeByte(',') {
+		key := s.scanString()
+		s.requireByte(':')
+		_, isRepeated := metadata[key]
+		s.requireCondition(!isRepeated)
+		metadata[key] = s.scanString()
+	}
+	s.requireByte('}')
+	return metadata
 }
 
 // scanObject fails for a repeated field, and if scanValue returns 0 for an unknown one.

@@ -14,7 +14,8 @@ import (
 const shortOrderJSON = `{"order_id": "o", "shopper_id": "alice", "amount": 10, "lines": [{"item_id": "lamp", "quantity": 1}]}`
 
 const fullOrderJSON = `{"order_id":"o","shopper_id":"alice","coupon_code":"c","amount":"10","sale_id":"s",
-	"lines":[{"item_id":"lamp","quantity":1,"per_shopper_limit":0},{"item_id":"rug","quantity":"2"}]}`
+	"lines":[{"item_id":"lamp","quantity":1,"per_shopper_limit":0},{"item_id":"rug","quantity":"2","amount":0}],
+	"metadata":{"channel":"app","":""}}`
 
 func TestPlainOrdersTakeTheShortcut(t *testing.T) {
 	for _, text := range []string{shortOrderJSON, fullOrderJSON} {
@@ -77,6 +78,7 @@ func BenchmarkOrderJSON(b *testing.B) {
 
 func TestJSONFieldsIncludeTheElementsOfArrays(t *testing.T) {
 	for text, expected := range map[string]int{``: 0, `{"a": 1}`: 1, `{"a": "[,\",{", "b": [{"c": 1, "d": 2}, {}, "\\", 4]}`: 5} {
-		require.Equal(t, expected, countJSONFields([]byte(text), false), text)
+		fieldCount, _ := countJSONFields([]byte(text), false)
+		require.Equal(t, expected, fieldCount, text)
 	}
 }

@@ -179,7 +179,8 @@ func readBody(w http.ResponseWriter, r *http.Request) (body []byte, err error) {
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
-	return body, call.AcceptRequest(len(body), countJSONFields(body, r.URL.Path == batchPlacementPath)+strings.Count(r.URL.RawQuery, "&"))
+	fieldCount, entryCount := countJSONFields(body, r.URL.Path == batchPlacementPath)
+	return body, call.AcceptRequest(len(body)+budget.MetadataEntrySize*entryCount, fieldCount+strings.Count(r.URL.RawQuery, "&"))
 }
 
 // bufferedBody hands strictJSON the result of readBody without a copy.

@@ -115,10 +115,11 @@ func (n requiredNumbers) findMissingField(request proto.Message) string {
 }
 
 // countJSONFields counts the top-level fields, and each element of a top-level array. With hasOrders it also counts
-// the lines after each element's first. It stops above budget.MaxFieldCount.
-func countJSONFields(data []byte, hasOrders bool) (fieldCount int) {
+// the lines after each element's first and, apart, the entries of its metadata.
+// It stops above budget.MaxFieldCount.
+func countJSONFields(data []byte, hasOrders bool) (fieldCount, entryCount int) {
 	const lineListDepth = 4
-	depth := 0
+	depth, isInMetadata := 0, false
 	for index := 0; index < len(data) && fieldCount <= budget.MaxFieldCount; index++ {
 		switch character := data[index]; {
 		case character == '"':
@@ -126,14 +127,18 @@ func countJSONFields(data []byte, hasOrders bool) (fieldCount int) {
 		case character == '{' || character == '[':
 			if depth++; depth == 1 {
 				fieldCount++
+			} else if depth == lineListDepth {
+				isInMetadata = character == '{'
 			}
 		case character == '}' || character == ']':
 			depth--
+		case character == ',' && depth == lineListDepth && isInMetadata:
+			entryCount++
 		case character == ',' && (depth <= 2 || hasOrders && depth == lineListDepth):
 			fieldCount++
 		}
 	}
-	return fieldCount
+	return fieldCount, entryCount
 }
 
 // findStringEnd returns the index of the quotation mark that closes the one at start, or len(data).
