@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/serving/balancer"
 	"github.com/jorvik-market/jorvik/internal/serving/clusterpin"
 )
 
@@ -64,8 +65,7 @@ type Client struct {
 	pin     *clusterpin.Pin
 	retries *retryQueue
 
-	gateways      atomic.Pointer[[]*gateway]
-	gatewaysMutex sync.Mutex // Serializes the replacements of gateways.
+	gateways *balancer.Balancer[*gateway]
 
 	orderService   jorvikv1.OrderServiceClient
 	catalogService jorvikv1.CatalogServiceClient
@@ -119,7 +119,7 @@ func New(config Config) (*Client, error) {
 	c.itemReads.initialize(c, "", c.getItemAlone, c.getItemsTogether)
 	c.cachedItemReads.initialize(c, "", c.uncachedItemReads.call, c.getCachedItemsTogether)
 	c.uncachedItemReads.initialize(c, "", c.getRecentItemAlone, c.getUncachedItemsTogether)
-	c.gateways.Store(new([]*gateway))
+	c.gateways = balancer.New[*gateway](time.Now())
 	var names []*hostName
 	for _, address := range config.Addresses {
 		name, err := c.addAddress(address)
@@ -133,9 +133,6 @@ func New(config Config) (*Client, error) {
 	}
 	for _, name := range names {
 		c.goroutines.Go(name.run)
-	}
-	if len(config.Addresses) > 1 || len(names) > 0 {
-		c.goroutines.Go(c.compareGateways)
 	}
 	c.goroutines.Go(c.retries.run)
 	c.goroutines.Go(c.runExpiry)

@@ -27,7 +27,7 @@ func (g *gateway) convertClusterRefusal(err error) error {
 	}
 	g.isAvailable.Store(false)
 	message := fmt.Sprintf("%s: %s", g.address, status.Convert(err).Message())
-	if g.client.selectGateway(g).isAvailable.Load() {
+	if g.client.hasAlternative(g) {
 		return clusterpin.NewMismatchError(codes.ResourceExhausted, message)
 	}
 	return clusterpin.NewMismatchError(codes.PermissionDenied, message)

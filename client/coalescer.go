@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/jorvik-market/jorvik/internal/base/flow"
+	"github.com/jorvik-market/jorvik/internal/serving/balancer"
 )
 
 const (
@@ -234,5 +235,6 @@ func (c *coalescer[Request, Response]) runCallbacks(shared *sharedSend[Request, 
 
 // sendOnce sends a unary call without retries.
 func (c *Client) sendOnce(ctx context.Context, method string, request proto.Message, response resettable) error {
-	return c.selectGateway(nil).sendCall(ctx, &unaryCall{method: method, request: request, response: response})
+	gateway := c.selectGateway(time.Now(), balancer.KindCall, nil)
+	return gateway.sendCall(ctx, &unaryCall{method: method, request: request, response: response})
 }

@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/serving/balancer"
 )
 
 const (
@@ -33,18 +34,16 @@ type gateway struct {
 	connection *grpc.ClientConn
 	sender     *orderSender
 
-	isAvailable  atomic.Bool  // A preference in selectGateway, never a requirement.
-	hasResponded atomic.Bool  // Set by every response, cleared by monitorHealth.
-	requestCount atomic.Int64 // Orders and calls that are queued or in flight.
+	isAvailable  atomic.Bool // A preference in selectGateway, never a requirement.
+	hasResponded atomic.Bool // Set by every response, cleared by monitorHealth.
+	watchCount   atomic.Int64
 	// silentSince is the start of the first health check that has failed since the last response, or nil.
 	silentSince atomic.Pointer[time.Time]
 
 	// isAvoided means that hostName prefers other gateways of the name, even unavailable ones.
 	isAvoided atomic.Bool
 
-	latencies latencyMeter
-	// share belongs to compareGateways.
-	share gatewayShare
+	meter balancer.Meter
 
 	lifetime context.Context // Cancelled by close, and with the client's.
 	cancel   context.CancelFunc
@@ -62,7 +61,7 @@ func newGateway(client *Client, scheme, address string, options ...grpc.DialOpti
 		return nil, err
 	}
 	connection.Connect()
-	g := &gateway{client: client, address: address, connection: connection, share: gatewayShare{share: 1}}
+	g := &gateway{client: client, address: address, connection: connection}
 	g.sender = newOrderSender(g)
 	g.lifetime, g.cancel = context.WithCancel(client.lifetime)
 	g.session, g.cancelSession = context.WithCancel(g.lifetime)
@@ -75,7 +74,13 @@ func (g *gateway) close() {
 	g.client.pin.CloseConnection(g.connection)
 }
 
-func (g *gateway) isSelectable() bool { return g.isAvailable.Load() && !g.isAvoided.Load() }
+// IsSelectable implements balancer.Gateway.
+func (g *gateway) IsSelectable() bool { return g.isAvailable.Load() && !g.isAvoided.Load() }
+
+// GetMeter implements balancer.Gateway.
+func (g *gateway) GetMeter() *balancer.Meter { return &g.meter }
+
+func (g *gateway) isInUse() bool { return g.meter.RequestCount.Load()+g.watchCount.Load() > 0 }
 
 // GetDialOptions returns the client's TLS, token, codec and flow control settings, for callers that
 // use the generated gRPC stubs directly. Without TLS or AllowPlaintextToken, a connection with a token
@@ -123,7 +128,7 @@ func (g *gateway) cancelRequests() {
 }
 
 // monitorHealth distinguishes an unresponsive gateway from a slow order, which may wait many seconds
-// for a shard. It sends no health check to a gateway that is idle or responding, unless it is slow.
+// for a shard. It sends no health check to a gateway that is idle or responding, unless its share is paused.
 func (g *gateway) monitorHealth() {
 	interval := g.client.config.FailoverTimeout / 8
 	for sleep(g.lifetime, interval) {
@@ -131,7 +136,7 @@ func (g *gateway) monitorHealth() {
 		if hasResponded {
 			g.silentSince.Store(nil)
 		}
-		if !g.isAvailable.Load() || g.latencies.isSlow() || (!hasResponded && g.requestCount.Load() > 0) {
+		if !g.isAvailable.Load() || g.meter.IsPaused() || (!hasResponded && g.isInUse()) {
 			g.checkHealth()
 		}
 	}
@@ -162,7 +167,7 @@ func (g *gateway) checkHealth() {
 		}
 		g.isAvailable.Store(false)
 		// Without an alternative, resending would only add load to the same gateway.
-		if g.client.selectGateway(g).isAvailable.Load() {
+		if g.client.hasAlternative(g) {
 			g.cancelRequests()
 		}
 	default:

@@ -1,16 +1,17 @@
 package client
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"net"
 	"slices"
+	"time"
 
 	"github.com/jorvik-market/jorvik/internal/network/dialing"
+	"github.com/jorvik-market/jorvik/internal/serving/balancer"
 )
 
 // listGateways returns an immutable slice, which is not empty once New has returned.
-func (c *Client) listGateways() []*gateway { return *c.gateways.Load() }
+func (c *Client) listGateways() []*gateway { return c.gateways.List() }
 
 // addAddress adds the gateway of an entry of Config.Addresses. The caller runs the name, which is nil if it needs no lookup.
 func (c *Client) addAddress(address string) (*hostName, error) {
@@ -32,50 +33,36 @@ func (c *Client) addAddress(address string) (*hostName, error) {
 }
 
 func (c *Client) addGateway(g *gateway) {
-	c.gatewaysMutex.Lock()
-	defer c.gatewaysMutex.Unlock()
-	c.gateways.Store(new(append(slices.Clone(c.listGateways()), g)))
+	c.gateways.Add(g)
 	c.goroutines.Go(g.monitorHealth)
 	c.goroutines.Go(g.sender.run)
 }
 
 // removeGateway closes g. A request that has just selected it is retried.
 func (c *Client) removeGateway(g *gateway) {
-	c.gatewaysMutex.Lock()
-	defer c.gatewaysMutex.Unlock()
-	c.gateways.Store(new(slices.DeleteFunc(slices.Clone(c.listGateways()), func(other *gateway) bool { return other == g })))
+	c.gateways.Remove(g)
 	g.close()
 }
 
-// selectGateway returns the less loaded of two available gateways, among which a slow one is drawn by its share.
-// It returns previous, which may be nil, only if no other is available, and an unavailable gateway only if all are.
-func (c *Client) selectGateway(previous *gateway) *gateway {
-	gateways := c.listGateways()
-	startIndex := rand.IntN(len(gateways))
-	var selected, slow, unavailable *gateway
-	for offset := range gateways {
-		candidate := gateways[(startIndex+offset)%len(gateways)]
-		if unavailable == nil && !candidate.isAvoided.Load() {
-			unavailable = candidate
-		}
-		if candidate == previous || !candidate.isSelectable() {
-			continue
-		}
-		if !candidate.latencies.drawCandidacy() {
-			slow = candidate
-			continue
-		}
-		if selected == nil {
-			selected = candidate
-			continue
-		}
-		if candidate.requestCount.Load() < selected.requestCount.Load() {
-			return candidate
-		}
-		break
+// selectGateway returns previous, which may be nil, only if no other is available, and an unavailable gateway only if all are.
+func (c *Client) selectGateway(now time.Time, kind balancer.RequestKind, previous *gateway) *gateway {
+	if selected, exists := c.gateways.Select(now, kind, previous); exists {
+		return selected
 	}
-	if selected == nil && slow == nil && previous != nil && previous.isSelectable() {
+	if previous != nil && previous.IsSelectable() {
 		return previous
 	}
-	return cmp.Or(selected, slow, unavailable, gateways[startIndex])
+	gateways := c.listGateways()
+	startIndex := rand.IntN(len(gateways))
+	for offset := range gateways {
+		if candidate := gateways[(startIndex+offset)%len(gateways)]; !candidate.isAvoided.Load() {
+			return candidate
+		}
+	}
+	return gateways[startIndex]
+}
+
+// hasAlternative reports whether a request that leaves g would find an available gateway.
+func (c *Client) hasAlternative(g *gateway) bool {
+	return slices.ContainsFunc(c.listGateways(), func(other *gateway) bool { return other != g && other.IsSelectable() })
 }

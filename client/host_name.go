@@ -120,7 +120,7 @@ func (n *hostName) preferListedGateways(hasAvailableGateway bool) {
 		}
 		isUsable := !hasAvailableGateway && g.connection.GetState() != connectivity.TransientFailure
 		hasUsableUnlisted = hasUsableUnlisted || isUsable
-		if g.isAvoided.Store(!isUsable); isUsable || g.requestCount.Load() > 0 {
+		if g.isAvoided.Store(!isUsable); isUsable || g.isInUse() {
 			return false
 		}
 		n.client.removeGateway(g)

@@ -43,7 +43,7 @@ func (s *orderSender) enqueue(order *pendingOrder) bool {
 		return false
 	}
 	s.queue = append(s.queue, order)
-	s.gateway.requestCount.Add(1)
+	s.gateway.meter.RequestCount.Add(1)
 	isFirst := len(s.queue) == 1
 	s.mutex.Unlock()
 	if isFirst {
@@ -64,7 +64,7 @@ func (s *orderSender) run() {
 		case <-s.wakeup:
 		}
 		s.sendQueuedOrders()
-		time.Sleep(flow.GetClientGatherTime(s.gateway.requestCount.Load()))
+		time.Sleep(flow.GetClientGatherTime(s.gateway.meter.RequestCount.Load()))
 	}
 }
 
@@ -160,6 +160,6 @@ func (s *orderSender) removeQueuedOrders(matches func(*pendingOrder) bool) (remo
 		}
 		return isMatch
 	})
-	s.gateway.requestCount.Add(-int64(len(removed)))
+	s.gateway.meter.RequestCount.Add(-int64(len(removed)))
 	return removed
 }

@@ -17,6 +17,7 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/serving/apicodec"
+	"github.com/jorvik-market/jorvik/internal/serving/balancer"
 	"github.com/jorvik-market/jorvik/internal/serving/clusterpin"
 )
 
@@ -81,7 +82,7 @@ func (s *orderStream) send(orders []*pendingOrder) {
 	s.message = s.message[:0]
 	for _, order := range orders {
 		if !order.beginSend() {
-			s.gateway.requestCount.Add(-1)
+			s.gateway.meter.RequestCount.Add(-1)
 			s.client.failOrder(order, context.Canceled)
 			continue
 		}
@@ -95,7 +96,7 @@ func (s *orderStream) send(orders []*pendingOrder) {
 		return
 	}
 	if closeCause := s.addBatch(batch); closeCause != nil {
-		s.gateway.requestCount.Add(-int64(len(batch.orders)))
+		s.gateway.meter.RequestCount.Add(-int64(len(batch.orders)))
 		for _, order := range batch.orders {
 			order.sendCount.Add(-1)
 			order.ambiguousSendCount.Add(-1)
@@ -115,6 +116,7 @@ func (s *orderStream) addBatch(batch *sentBatch) error {
 		batch.firstSequence = s.nextSequence
 		s.nextSequence += uint64(len(batch.orders))
 		s.stall.recordSend(batch.sentAt, len(s.batches) > 0)
+		s.gateway.meter.RecordSend(batch.sentAt)
 		s.batches = append(s.batches, batch)
 	}
 	return s.closeCause
@@ -148,21 +150,22 @@ func (s *orderStream) receiveResults() {
 func (s *orderStream) removeAnsweredOrders(results []*jorvikv1.PlaceOrderResult, orders []*pendingOrder) []*pendingOrder {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	var sample latencySample
-	now, lateLimit := time.Now(), s.gateway.latencies.getLateLimit()
+	var sample balancer.Sample
+	removedCount := 0
+	now, lateLimit := time.Now(), s.client.gateways.GetLateLimit()
 	for _, result := range results {
 		order, batch := s.removeOrder(result.GetSequence())
 		if orders = append(orders, order); order == nil {
 			continue
 		}
-		if result.GetErrorCode() == 0 {
-			sample.recordOutcome(now.Sub(batch.sentAt), lateLimit)
+		if removedCount++; result.GetErrorCode() == 0 {
+			sample.RecordOutcome(now.Sub(batch.sentAt), lateLimit)
 		} else {
-			sample.errorCount++
+			sample.RecordError()
 		}
 	}
-	s.gateway.latencies.add(sample)
-	s.releaseOrders(sample.outcomeCount + sample.errorCount)
+	s.gateway.meter.RecordOrders(sample)
+	s.releaseOrders(removedCount)
 	s.stall.recordResults(now, results, len(s.batches) > 0)
 	return orders
 }
@@ -177,15 +180,6 @@ func (s *orderStream) removeOrder(sequence uint64) (*pendingOrder, *sentBatch) {
 		return batch.removeOrder(int(offset)), batch
 	}
 	return nil, nil
-}
-
-func (s *orderStream) getOldestWait() time.Duration {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if len(s.batches) == 0 {
-		return 0
-	}
-	return time.Since(s.batches[0].sentAt)
 }
 
 func (s *orderStream) removeExpiredOrders(now time.Time) (expired []*pendingOrder) {
@@ -208,7 +202,7 @@ func (s *orderStream) removeExpiredOrders(now time.Time) (expired []*pendingOrde
 
 // releaseOrders accounts for removedCount removed orders and drops the batches that are now empty.
 func (s *orderStream) releaseOrders(removedCount int) {
-	s.gateway.requestCount.Add(-int64(removedCount))
+	s.gateway.meter.RequestCount.Add(-int64(removedCount))
 	s.batches = slices.DeleteFunc(s.batches, func(batch *sentBatch) bool { return batch.pendingCount == 0 })
 }
 
@@ -233,7 +227,7 @@ func (s *orderStream) close(cause error, responseCount int) {
 	s.batches, s.closeCause = nil, cause
 	s.mutex.Unlock()
 	for _, batch := range batches {
-		s.gateway.requestCount.Add(-int64(batch.pendingCount))
+		s.gateway.meter.RequestCount.Add(-int64(batch.pendingCount))
 		for _, order := range batch.orders {
 			if order == nil {
 				continue

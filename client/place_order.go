@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/serving/balancer"
 )
 
 // maxOrderBytes is far above any valid order. A larger one could fail the stream that it shares.
@@ -108,8 +109,9 @@ func (c *Client) startOrder(order *pendingOrder, request *jorvikv1.PlaceOrderReq
 		c.refuseOrder(order, err)
 		return
 	}
-	order.deadline = time.Now().Add(c.config.Timeout)
-	if !c.dispatchOrder(order) {
+	now := time.Now()
+	order.deadline = now.Add(c.config.Timeout)
+	if !c.dispatchOrder(now, order) {
 		c.refuseOrder(order, ErrClosed)
 	}
 }
@@ -127,9 +129,9 @@ func (c *Client) refuseOrder(order *pendingOrder, cause error) {
 }
 
 // dispatchOrder returns false, and leaves order to its caller, if the client is closed.
-func (c *Client) dispatchOrder(order *pendingOrder) bool {
+func (c *Client) dispatchOrder(now time.Time, order *pendingOrder) bool {
 	for {
-		gateway := c.selectGateway(order.lastGateway)
+		gateway := c.selectGateway(now, balancer.KindOrder, order.lastGateway)
 		if order.lastGateway = gateway; gateway.sender.enqueue(order) {
 			return true
 		}

@@ -103,7 +103,7 @@ func (q *retryQueue) run() {
 		for _, order := range dueOrders {
 			if !now.Before(order.deadline) {
 				q.client.expireOrder(order)
-			} else if !q.client.dispatchOrder(order) {
+			} else if !q.client.dispatchOrder(now, order) {
 				q.client.failOrder(order, ErrClosed)
 			}
 		}

@@ -8,11 +8,12 @@ import (
 	"google.golang.org/grpc/codes"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/serving/balancer"
 )
 
 // A stream without an answer for maxStreamStall is replaced, because a load balancer keeps it on a
 // gateway that has become unready or is paused.
-const maxStreamStall = stallPause
+const maxStreamStall = balancer.StallPause
 
 // streamStall measures for how long an order stream has had no answer. The stream's mutex guards it.
 type streamStall struct {

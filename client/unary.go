@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/serving/balancer"
 )
 
 // Ping returns nil as soon as a gateway responds. It does not check the storage nodes.
@@ -86,7 +87,7 @@ func (c *Client) runCall(ctx context.Context, call *unaryCall) error {
 	var gateway *gateway
 	var lastError error
 	for failureCount := 1; ; failureCount++ {
-		gateway = c.selectGateway(gateway)
+		gateway = c.selectGateway(time.Now(), balancer.KindCall, gateway)
 		err := gateway.sendCall(ctx, call)
 		if err == nil {
 			return nil
@@ -114,14 +115,16 @@ func (g *gateway) sendCall(ctx context.Context, call *unaryCall) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(g.getSession(), cancel)()
-	g.requestCount.Add(1)
-	defer g.requestCount.Add(-1)
+	g.meter.RequestCount.Add(1)
+	defer g.meter.RequestCount.Add(-1)
 
 	call.response.Reset() // The codec merges into it.
 	var remote peer.Peer
+	sentAt := time.Now()
 	err := g.connection.Invoke(ctx, call.method, call.request, call.response, grpc.Peer(&remote))
 	if err == nil {
 		g.hasResponded.Store(true)
+		g.meter.RecordCall(time.Since(sentAt), g.client.gateways.GetLateLimit())
 		return nil
 	}
 	err = g.convertError(err)

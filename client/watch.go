@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/serving/balancer"
 )
 
 // maxFeedSilence exceeds the 20 s within which a running gateway continues or ends a feed. Behind a load
@@ -87,7 +88,7 @@ func runWatch[Response any](ctx context.Context, c *Client, open watchOpener[Res
 	var gateway *gateway
 	var deadline time.Time
 	for failureCount := 0; ; {
-		gateway = c.selectGateway(gateway)
+		gateway = c.selectGateway(time.Now(), balancer.KindStream, gateway)
 		err := receiveResponses(ctx, gateway, open, func(response *Response) bool {
 			failureCount = 0
 			return consume(response)
@@ -132,8 +133,8 @@ func receiveResponses[Response any](ctx context.Context, g *gateway, open watchO
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(g.getSession(), cancel)()
-	g.requestCount.Add(1)
-	defer g.requestCount.Add(-1)
+	g.watchCount.Add(1)
+	defer g.watchCount.Add(-1)
 	receive, err := open(ctx, g)
 	for err == nil {
 		var response *Response

@@ -49,6 +49,7 @@ of its day; [docs/](../docs/) describes today's. [bugs/](bugs/) has one report f
 - [Admission under overload](admission.md)
 - [Degraded servers and links](degraded-servers.md)
 - [Stolen CPU against overload](stolen-cpu.md)
+- [Which gateway a request goes to](gateway-selection.md)
 - [Leaderships that collect on one server](leader-capacity.md)
 - [Failover within 500 ms](fast-failover.md)
 - [Staying within `--memory`](memory.md)

@@ -8,7 +8,8 @@ usage: $0 --binary FILE [options] -- BENCH_ARGUMENTS...
   --binary FILE          the jorvik binary of the cluster
   --bench-binary FILE    the jorvik binary of the workers (default: the same)
   --servers COUNT        (default $server_count)
-  --gateways COUNT       gateways, each with a worker (default $gateway_count)
+  --gateways COUNT       (default $gateway_count)
+  --workers COUNT        workers that use all gateways (default: one for each gateway, which uses only that)
   --seconds SECONDS      duration of the orders (default $seconds)
   --tail-seconds SECONDS further sampling, for payments and expiries (default $tail_seconds)
   --server-flags FLAGS   passed to each server
@@ -19,7 +20,7 @@ The data is stored under \$TMPDIR, and deleted at the end. Needs Linux and Pytho
 USAGE
 }
 
-binary="" bench_binary="" server_count=6 gateway_count=2 seconds=120 tail_seconds=62 base_port=7400
+binary="" bench_binary="" server_count=6 gateway_count=2 worker_count=0 seconds=120 tail_seconds=62 base_port=7400
 server_flags="" gateway_flags="" output_directory=""
 while (($#)); do
   case $1 in
@@ -27,6 +28,7 @@ while (($#)); do
     --bench-binary) bench_binary=$2 ;;
     --servers) server_count=$2 ;;
     --gateways) gateway_count=$2 ;;
+    --workers) worker_count=$2 ;;
     --seconds) seconds=$2 ;;
     --tail-seconds) tail_seconds=$2 ;;
     --server-flags) server_flags=$2 ;;
@@ -43,7 +45,8 @@ bench_binary=${bench_binary:-$binary}
 script_directory=$(dirname "${BASH_SOURCE[0]}")
 work_directory=$(mktemp -d -t jorvik-bench.XXXXXX)
 output_directory=${output_directory:-$work_directory/output}
-machine_count=$((server_count + gateway_count))
+process_count=$((server_count + gateway_count))
+machine_count=$((process_count + worker_count))
 addresses=()
 for ((index = 0; index < machine_count; index++)); do addresses+=("127.0.0.1:$((base_port + 3 * index))"); done
 
@@ -56,11 +59,14 @@ trap 'run_step stop || true; rm -rf "$work_directory"' EXIT
 trap 'exit 130' INT TERM
 
 # The processes share half of the memory, and the cores, as those of "cluster up" do.
-memory_mib=$(awk -v count="$machine_count" '$1 == "MemTotal:" { print int($2 / 1024 / 2 / count) }' /proc/meminfo)
-core_count=$((2 * $(nproc) / machine_count))
+memory_mib=$(awk -v count="$process_count" '$1 == "MemTotal:" { print int($2 / 1024 / 2 / count) }' /proc/meminfo)
+core_count=$((2 * $(nproc) / process_count))
 shared_flags="--memory ${memory_mib}MiB --cores $((core_count > 2 ? core_count : 2))"
+worker_flags=()
+((worker_count == 0)) || worker_flags=(--workers "${addresses[@]:process_count}")
 cluster_id=$(run_step start --index '{index}' --data "$work_directory/{index}" --binary "$binary" --bench-binary "$bench_binary" \
-  --servers "${addresses[@]:0:server_count}" --gateways "${addresses[@]:server_count}" \
+  --servers "${addresses[@]:0:server_count}" --gateways "${addresses[@]:server_count:gateway_count}" \
+  "${worker_flags[@]}" \
   --server-flags="$shared_flags $server_flags" --gateway-flags="$shared_flags $gateway_flags")
 run_step connect "$cluster_id"
 run_step load -- --prefix bench --duration "${seconds}s" "$@"

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Runs one machine's part of a benchmark on several machines. docs/benchmarking.md has the steps.
 
-Every machine gets the same command, and does nothing if it does not apply to its role. A gateway's machine also
-runs a worker. There is no TLS, so the network must be isolated.
+Every machine gets the same command, and does nothing if it does not apply to its role. Without --workers, each
+gateway's machine also runs a worker. There is no TLS, so the network must be isolated.
 """
 
 import argparse
@@ -58,6 +58,7 @@ class Machine:
     bench_binary: str
     servers: list[str]
     gateways: list[str]
+    workers: list[str]
     index: int
     server_flags: str
     gateway_flags: str
@@ -65,11 +66,17 @@ class Machine:
 
     @property
     def role(self) -> str:
-        return "server" if self.index < len(self.servers) else "gateway"
+        if self.index < len(self.servers):
+            return "server"
+        return "gateway" if self.index < len(self.servers + self.gateways) else "worker"
+
+    @property
+    def has_worker(self) -> bool:
+        return self.role == ("worker" if self.workers else "gateway")
 
     @property
     def address(self) -> str:
-        return (self.servers + self.gateways)[self.index]
+        return (self.servers + self.gateways + self.workers)[self.index]
 
     @property
     def log_path(self) -> Path:
@@ -126,13 +133,16 @@ class Machine:
         except OSError:
             return False
 
-    def build_bench_command(self, bench_arguments: list[str], gateway_count: int = 1) -> list[str]:
-        worker_index = self.index - len(self.servers)
-        gateways = (self.gateways[worker_index:] + self.gateways[:worker_index])[:gateway_count]
+    def build_bench_command(self, bench_arguments: list[str], gateway_count: int | None = None) -> list[str]:
+        workers = self.workers or self.gateways
+        worker_index = workers.index(self.address)
+        first_index = worker_index * len(self.gateways) // len(workers)
+        gateways = self.gateways[first_index:] + self.gateways[:first_index]
+        gateways = gateways[: gateway_count or (len(gateways) if self.workers else 1)]
         return [
             self.bench_binary, "bench", "--address", ",".join(map(format_address, gateways)),
             "--http-address", ",".join(format_address(gateway, HTTP_PORT_OFFSET) for gateway in gateways),
-            "--worker-index", str(worker_index), "--worker-count", str(len(self.gateways)), *bench_arguments,
+            "--worker-index", str(worker_index), "--worker-count", str(len(workers)), *bench_arguments,
         ]
 
 
@@ -142,12 +152,12 @@ def load_machine(options) -> Machine:
 
 def start_server(options) -> None:
     """Saves the settings and starts the server. Machine 0 creates the cluster, and prints its ID."""
-    if not 0 <= options.index < len(options.servers) + len(options.gateways):
-        sys.exit(f"--index is {options.index}, expected an index into --servers followed by --gateways")
+    if not 0 <= options.index < len(options.servers + options.gateways + options.workers):
+        sys.exit(f"--index is {options.index}, expected an index into --servers, --gateways and --workers, in that order")
     paths = [options.output, options.data, options.binary, options.bench_binary or options.binary]
     machine = Machine(
         *(str(Path(path).resolve()) for path in paths),
-        options.servers, options.gateways, options.index, options.server_flags, options.gateway_flags,
+        options.servers, options.gateways, options.workers, options.index, options.server_flags, options.gateway_flags,
     )
     for directory in (machine.output_directory, machine.data_directory):
         Path(directory).mkdir(parents=True, exist_ok=True)
@@ -170,14 +180,14 @@ def start_gateway(options) -> None:
     machine.save()
     if machine.role == "gateway":
         machine.start_jorvik()
-    if not wait_until(machine.is_ready, READY_TIMEOUT_SECONDS):
+    if machine.role != "worker" and not wait_until(machine.is_ready, READY_TIMEOUT_SECONDS):
         sys.exit(f"the {machine.role} was not ready within {READY_TIMEOUT_SECONDS} s")
 
 
 def load_rows(options) -> None:
     """Creates this worker's accounts and coupons."""
     machine = load_machine(options)
-    if machine.role == "gateway":
+    if machine.has_worker:
         command = machine.build_bench_command(["--load-only", *options.bench_arguments])
         sys.exit(subprocess.run(command, check=False).returncode)
 
@@ -191,7 +201,7 @@ def start_run(options) -> None:
     run_directory.mkdir()
     log_path = run_directory / "run.log"
     interval = ["--start-at", options.start_at, "--seconds", options.seconds]
-    if machine.role == "gateway":
+    if machine.has_worker:
         arguments = ["--skip-load", "--json", "--start-at", options.start_at, "--duration", f"{options.seconds}s"]
         command = machine.build_bench_command(arguments + options.bench_arguments, options.gateways_per_worker)
         with Path(machine.data_directory, "report.json").open("wb") as report:
@@ -202,7 +212,7 @@ def start_run(options) -> None:
     command = [
         sys.executable, SCRIPT_DIRECTORY / "sampler.py", run_directory / "sample.json.gz", *interval,
         "--tail-seconds", options.tail_seconds, "--name", machine.address, "--role", machine.role,
-        "--metrics-url", machine.get_url("/metrics"), "--pid-files", machine.get_pid_path(machine.role), machine.get_pid_path("worker"),
+        "--metrics-url", machine.get_url("/metrics"), "--pid-files", *map(machine.get_pid_path, {machine.role, "worker"}),
     ]
     machine.start_process("sampler", command, log_path)
 
@@ -215,7 +225,8 @@ def finish_run(options) -> None:
     print("".join(Path(run_directory, "run.log").read_text().splitlines(keepends=True)[-2:]), end="")
     if not is_finished:
         sys.exit(f"run {options.name} has not finished")
-    Path(run_directory, f"{machine.role}.log.gz").write_bytes(gzip.compress(machine.log_path.read_bytes()[-KEPT_LOG_BYTES:]))
+    if machine.role != "worker":
+        Path(run_directory, f"{machine.role}.log.gz").write_bytes(gzip.compress(machine.log_path.read_bytes()[-KEPT_LOG_BYTES:]))
     report_path = Path(machine.data_directory, "report.json")
     if report_path.exists():
         if report_path.stat().st_size == 0:
@@ -236,12 +247,15 @@ def stop_processes(machine: Machine, names) -> None:
 def kill_jorvik(options) -> None:
     """Kills the server or the gateway, as a fault."""
     machine = load_machine(options)
-    stop_processes(machine, [machine.role])
+    if machine.role != "worker":
+        stop_processes(machine, [machine.role])
 
 
 def restart_jorvik(options) -> None:
     """Starts the server or the gateway again."""
-    load_machine(options).start_jorvik()
+    machine = load_machine(options)
+    if machine.role != "worker":
+        machine.start_jorvik()
 
 
 def stop_all(options) -> None:
@@ -263,7 +277,8 @@ def parse_options():
     command = add_command("start", start_server)
     command.add_argument("--servers", nargs="+", required=True, metavar="HOST[:PORT]", help="each uses three ports, from 7400")
     command.add_argument("--gateways", nargs="+", required=True, metavar="HOST[:PORT]")
-    command.add_argument("--index", type=int, required=True, help="of this machine in --servers followed by --gateways")
+    command.add_argument("--workers", nargs="+", default=[], metavar="HOST[:PORT]", help="default: the gateways' machines")
+    command.add_argument("--index", type=int, required=True, help="of this machine in --servers, --gateways and --workers, in that order")
     command.add_argument("--data", required=True, help="directory for the server's data and the logs")
     command.add_argument("--binary", required=True)
     command.add_argument("--bench-binary", help="the worker's binary (default: --binary)")
@@ -276,7 +291,7 @@ def parse_options():
     command.add_argument("--start-at", type=int, required=True, help="Unix seconds, equal on every machine")
     command.add_argument("--seconds", type=int, required=True, help="duration of the orders")
     command.add_argument("--tail-seconds", type=int, default=62, help="further sampling, for payments and expiries (default 62)")
-    command.add_argument("--gateways-per-worker", type=int, default=1, help="its own and the following ones (default 1)")
+    command.add_argument("--gateways-per-worker", type=int, help="default: all with --workers, and otherwise only its own")
     command = add_command("finish", finish_run)
     command.add_argument("name")
     command.add_argument("--timeout-seconds", type=float, default=float("inf"))

@@ -80,7 +80,7 @@ class Sampler:
                 self.add_growth(growth, path.stem, pid, read_process(pid))
                 resident_bytes = int(read_rows(f"/proc/{pid}/statm")[0][1]) * os.sysconf("SC_PAGESIZE")
                 self.peak_resident_bytes[path.stem] = max(self.peak_resident_bytes[path.stem], resident_bytes)
-                if path.stem == self.options.role:
+                if path.stem != "worker":
                     self.add_growth(growth, "metrics", pid, read_metrics(self.options.metrics_url))
             except (OSError, HTTPException):
                 continue  # The process is down, or too slow. A later sample has its growth.

@@ -14,9 +14,11 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 SPREAD_HEADERS = ["Median", "90%", "Last"]
+ROLES = ("server", "gateway", "worker")
 SLOWEST_COUNT = 4
 COUNTER_ROW_COUNT = 40
 REPLICATION_STAGE = "shard_round_duration"
+ORDER_STAGE = "gateway_order_duration"
 # If the idle floor's p99 is above this, the limit for orders is twice that p99.
 SLOW_FLOOR_MS = 25
 
@@ -204,28 +206,31 @@ MACHINE_MEASURES = {
 
 
 def print_machines(machines: list[Machine]) -> None:
+    roles = [role for role in ROLES if any(machine.role == role for machine in machines)]
     rows = []
     for name, measure in MACHINE_MEASURES.items():
         rows.append([name])
-        for role in ("server", "gateway"):
+        for role in roles:
             values = {machine.name: measure(machine) for machine in machines if machine.role == role}
-            rows[-1] += format_spread(values, last_is_lowest=name.startswith("Idle")) if values else [""] * len(SPREAD_HEADERS)
+            rows[-1] += format_spread(values, last_is_lowest=name.startswith("Idle"))
     caption = "Machines, while orders were sent."
     if len({machine.name.partition(":")[0] for machine in machines}) < len(machines):
         caption += " Processes share a host, so only the rows that begin with \"Its\" are their own."
-    print_table(caption, ["Measure", *(f"{role}: {header}" for role in ("Servers", "Gateways") for header in SPREAD_HEADERS)], rows)
+    print_table(caption, ["Measure", *(f"{role.capitalize()}s: {header}" for role in roles for header in SPREAD_HEADERS)], rows)
 
 
 def print_slowest(machines: list[Machine]) -> None:
     def get_p99(machine: Machine) -> float:
         if machine.role == "server":
             return get_percentiles(machine.stages.get(REPLICATION_STAGE, Distribution()))[1]
+        if machine.role == "gateway" and not machine.calls:
+            return get_percentiles(machine.stages.get(ORDER_STAGE, Distribution()))[1]
         p99 = machine.calls.get("orders without unknown", {}).get("p99_ms")
         return math.inf if p99 is None else p99
 
     names = ["Steal, cores", "Idle, cores", "Its process, cores", "TCP segments/s", "Disk written, MB/s"]
     rows = []
-    for role in ("server", "gateway"):
+    for role in ROLES:
         ranked = sorted((machine for machine in machines if machine.role == role), key=get_p99, reverse=True)
         labelled = [(machine, "") for machine in ranked[:SLOWEST_COUNT]]
         if len(ranked) > 2 * SLOWEST_COUNT:
@@ -234,7 +239,18 @@ def print_slowest(machines: list[Machine]) -> None:
             election_count = machine.get_rate("metrics", "jorvik_replica_elections_won_total") * machine.seconds
             values = [get_p99(machine), *(MACHINE_MEASURES[name](machine) for name in names), election_count]
             rows.append([f"{role} {machine.name}{label}", *map(format_number, values)])
-    print_table("The last machines, by the p99 of a server's replication or of a worker's orders.", ["Machine", "p99", *names, "Elections won"], rows)
+    print_table("The last machines, by the p99 of a server's replication or of the orders.", ["Machine", "p99", *names, "Elections won"], rows)
+
+
+def print_gateways(machines: list[Machine]) -> None:
+    names = ["Steal, cores", "Its process, cores", "TCP segments/s"]
+    rows = []
+    for machine in machines:
+        if machine.role == "gateway":
+            orders = machine.stages.get(ORDER_STAGE, Distribution())
+            rows.append([machine.name, format_number(orders.total() / machine.seconds), format_pair(*get_percentiles(orders)),
+                         *(format_number(MACHINE_MEASURES[name](machine)) for name in names)])
+    print_table("Each gateway's share of the orders.", ["Gateway", "Orders/s", "p50 / p99", *names], rows)
 
 
 def print_cost(summary: dict, machines: list[Machine]) -> None:
@@ -300,6 +316,7 @@ def main() -> None:
         print_stages(machines)
         print_machines(machines)
         print_slowest(machines)
+        print_gateways(machines)
         print_cost(report["summary"], machines)
         print_counters(machines)
     sys.exit(merge.returncode)

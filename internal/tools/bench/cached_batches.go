@@ -18,10 +18,13 @@ func (c *cachedReads) sendBatches(schedule callSchedule) {
 	var senders sync.WaitGroup
 	batches := newPool(c.ctx, &senders, maxCallsInFlight, func(reads []cachedRead) {
 		defer c.openCalls.Add(-len(reads))
-		gateway := c.gateways.Pick()
-		if uncached := c.sendBatch(ctx, gateway, reads, true); len(uncached) > 0 {
-			c.sendBatch(ctx, gateway, uncached, false)
-		}
+		c.callGateway(func(gateway *gatewaypool.Gateway) bool {
+			uncached, err := c.sendBatch(ctx, gateway, reads, true)
+			if len(uncached) > 0 {
+				_, err = c.sendBatch(ctx, gateway, uncached, false)
+			}
+			return err == nil
+		})
 	})
 	c.followReads(schedule, func(reads []cachedRead) {
 		for batch := range slices.Chunk(reads, maxCallsPerBatch) {
@@ -44,7 +47,8 @@ func (c *cachedReads) skipReads(reads []cachedRead) {
 }
 
 // sendBatch reads each distinct item once. It checks and records every read but those that it returns.
-func (c *cachedReads) sendBatch(ctx context.Context, gateway *gatewaypool.Gateway, reads []cachedRead, isCachedOnly bool) (uncached []cachedRead) {
+func (c *cachedReads) sendBatch(ctx context.Context, gateway *gatewaypool.Gateway, reads []cachedRead, isCachedOnly bool,
+) (uncached []cachedRead, err error) {
 	slices.SortFunc(reads, func(a, b cachedRead) int { return a.before.item - b.before.item })
 	request := &jorvikv1.BatchGetItemsRequest{
 		ItemIds: make([]string, 0, len(reads)), MaxStalenessMs: c.Spec.MaxStalenessMs, CachedOnly: isCachedOnly,
@@ -81,5 +85,5 @@ func (c *cachedReads) sendBatch(ctx context.Context, gateway *gatewaypool.Gatewa
 	if len(calls) > 0 {
 		c.recordCalls(&c.log, calls)
 	}
-	return uncached
+	return uncached, err
 }

@@ -49,7 +49,7 @@ func (r *run) repeatCachedReads() {
 		r.repeatOperation(operation{name: c.log.name, batchSize: 1, send: sendEach(c.readThroughClient)}, r.Spec.CachedReadRate)
 		return
 	case r.Spec.BatchStockReads && r.Interface == InterfaceStream:
-		// Batches rotate over the gateways, so these readers need not be a multiple of them.
+		// Each batch chooses its gateway, so these readers need not be a multiple of them.
 		sendScheduled, readerCount = c.sendBatches, int64(math.Ceil(rate/batchReaderRate))
 	}
 	var readers sync.WaitGroup

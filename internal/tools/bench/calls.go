@@ -107,7 +107,7 @@ func (c *caller) finish() {
 
 func (c *caller) runBatch(calls []call) {
 	if c.beginWrite == nil {
-		c.send(c.callContext, c.gateways.Pick(), calls)
+		c.sendCalls(c.callContext, calls)
 		c.recordCalls(&c.log, calls)
 		return
 	}
@@ -139,7 +139,14 @@ func (c *caller) sendWrites(calls []call) {
 		ctx, cancel = context.WithTimeout(c.callContext, c.limitTimeout(gatewaypool.CallTimeout))
 		defer cancel()
 	}
-	c.send(ctx, c.gateways.Pick(), calls)
+	c.sendCalls(ctx, calls)
+}
+
+func (c *caller) sendCalls(ctx context.Context, calls []call) {
+	c.callGateway(func(gateway *gatewaypool.Gateway) bool {
+		c.send(ctx, gateway, calls)
+		return calls[0].err == nil
+	})
 }
 
 // recordCalls records the results of first sends. Every error is a miss.

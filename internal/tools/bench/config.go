@@ -17,6 +17,8 @@ import (
 // LatencyLimit is the time within which 99% of orders must be answered for a run to pass.
 const LatencyLimit = 50 * time.Millisecond
 
+const maxSenderCount = 1024
+
 // Interface selects how orders are sent. Every other call uses unary gRPC.
 type Interface string
 
@@ -82,8 +84,8 @@ func (c Config) Validate() error {
 		return fmt.Errorf("first order is %d, expected 0 to 1e12", c.FirstOrder)
 	case c.HistoryOrderCount < 0 || c.HistoryOrderCount > maxHistoryOrders:
 		return fmt.Errorf("history order count is %d, expected 0 to %d", c.HistoryOrderCount, int64(maxHistoryOrders))
-	case c.SenderCount < 0 || c.SenderCount > 1024:
-		return fmt.Errorf("stream count is %d, expected 0 to 1024", c.SenderCount)
+	case c.SenderCount < 0 || c.SenderCount > maxSenderCount:
+		return fmt.Errorf("stream count is %d, expected 0 to %d", c.SenderCount, maxSenderCount)
 	case c.WorkerIndex < 0 || c.WorkerIndex >= c.WorkerCount:
 		return fmt.Errorf("worker index %d is not in the range of worker count %d", c.WorkerIndex, c.WorkerCount)
 	}

@@ -8,6 +8,7 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/serving/balancer"
 	"github.com/jorvik-market/jorvik/internal/tools/gatewaypool"
 )
 
@@ -103,7 +104,7 @@ func (f *feed) getProgress() feedProgress {
 
 // readStream counts each pass once it is resolved, because the next stream repeats an unresolved one.
 func (f *feed) readStream(ctx context.Context, request *jorvikv1.WatchOrdersRequest, isLive bool) error {
-	stream, err := f.gateways.Pick().WatchOrders(ctx, request)
+	stream, err := f.selectRoute(balancer.KindStream, nil).getConnection(int(request.PartitionIndex)).WatchOrders(ctx, request)
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
+	"github.com/jorvik-market/jorvik/internal/serving/balancer"
 	"github.com/jorvik-market/jorvik/internal/tools/gatewaypool"
 )
 
@@ -35,6 +36,7 @@ type run struct {
 	ctx        context.Context // Cancelled when the measurement ends.
 	start      time.Time
 	gateways   *gatewaypool.Pool
+	routes     *balancer.Balancer[*route]
 	httpPool   *httpPool      // For InterfaceHTTP and InterfaceBatch.
 	client     *client.Client // For InterfaceClient.
 	callClient *client.Client // The same with retries, without which reads and captures are not batched.
@@ -130,6 +132,7 @@ func (r *run) open(ctx context.Context) (err error) {
 	if r.gateways, err = gatewaypool.Dial(r.Connection, max(len(r.senders), int(r.Spec.StockReadRate/r.WorkerCount/callSenderRate))); err != nil {
 		return err
 	}
+	r.createRoutes()
 	if err := r.prepare(ctx); err != nil {
 		return err
 	}
@@ -192,6 +195,9 @@ func (r *run) chooseSenderCount() int {
 	default:
 	}
 	senderRate /= max(1, float64(r.Spec.MinLines+max(r.Spec.MinLines, r.Spec.MaxLines))/2/linesPerOrderCost)
+	if r.Interface == InterfaceStream || r.Interface == InterfaceClient { // Each of these senders uses several gateways.
+		return int(math.Ceil(r.getPeakRate() / senderRate))
+	}
 	return r.countConnections(r.getPeakRate() / senderRate)
 }
 

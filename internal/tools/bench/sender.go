@@ -11,6 +11,7 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/base/prefetch"
+	"github.com/jorvik-market/jorvik/internal/serving/balancer"
 	"github.com/jorvik-market/jorvik/internal/tools/gatewaypool"
 )
 
@@ -73,7 +74,7 @@ func (s *sender) newTransport(gatewayIndex int) transport {
 			return s.gateways.FindReady(gatewayIndex).PlaceOrder(ctx, request)
 		})
 	default:
-		return &streamTransport{sender: s, gatewayIndex: gatewayIndex}
+		return newStreamTransport(s)
 	}
 }
 
@@ -94,6 +95,9 @@ func (s *sender) sendScheduled() {
 		}
 		if len(sends) < maxBatchSize {
 			earliest = now + sendInterval
+		}
+		if s.Interface == InterfaceStream {
+			assignRoute(sends, s.selectRoute(balancer.KindOrder, nil))
 		}
 		s.markSent(sends)
 		connection.submit(sends)

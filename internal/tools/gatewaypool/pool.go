@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
@@ -40,6 +41,23 @@ type Gateway struct {
 // Invoke makes a unary call whose response may be any type that jorvikv1.Codec decodes.
 func (g *Gateway) Invoke(ctx context.Context, method string, request, response any) error {
 	return g.connection.Invoke(ctx, method, request, response)
+}
+
+// IsReady reports whether the connection is established, and otherwise starts to establish it.
+func (g *Gateway) IsReady() bool {
+	if g.connection.GetState() == connectivity.Ready {
+		return true
+	}
+	g.connection.Connect()
+	return false
+}
+
+// IsResponding reports whether a health check gets any answer, or fails, within timeout.
+func (g *Gateway) IsResponding(ctx context.Context, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	_, err := grpc_health_v1.NewHealthClient(g.connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+	return status.Code(err) != codes.DeadlineExceeded
 }
 
 // Pool is a set of connections that are used in rotation. Their calls stay with one cluster.
@@ -93,17 +111,15 @@ func (p *Pool) Get(index int) *Gateway { return p.all[index%len(p.all)] }
 // FindReady returns the first established connection from index on, or else the one at index.
 func (p *Pool) FindReady(index int) *Gateway {
 	for offset := range p.all {
-		gateway := p.Get(index + offset)
-		if gateway.connection.GetState() == connectivity.Ready {
+		if gateway := p.Get(index + offset); gateway.IsReady() {
 			return gateway
 		}
-		gateway.connection.Connect()
 	}
 	return p.Get(index)
 }
 
 // IsReachable reports whether any connection is established.
-func (p *Pool) IsReachable() bool { return p.FindReady(0).connection.GetState() == connectivity.Ready }
+func (p *Pool) IsReachable() bool { return p.FindReady(0).IsReady() }
 
 // Pick returns the next connection in rotation, preferring established ones.
 func (p *Pool) Pick() *Gateway { return p.FindReady(int(p.next.Add(1) & 0xffffff)) }

@@ -1,4 +1,4 @@
-package client
+package balancer
 
 import (
 	"math/rand/v2"
@@ -12,7 +12,7 @@ import (
 type shareModel struct {
 	now        time.Time
 	random     *rand.Rand
-	shares     [][]*gatewayShare
+	shares     [][]*shareState
 	lateLimits []time.Duration
 }
 
@@ -22,16 +22,16 @@ const modelOrderCount = 400
 func newShareModel(clientCount, gatewayCount int) *shareModel {
 	m := &shareModel{random: rand.New(rand.NewPCG(1, 1)), lateLimits: make([]time.Duration, clientCount)}
 	for range clientCount {
-		var shares []*gatewayShare
+		var shares []*shareState
 		for range gatewayCount {
-			shares = append(shares, &gatewayShare{share: 1})
+			shares = append(shares, &shareState{share: 1})
 		}
 		m.shares = append(m.shares, shares)
 	}
 	return m
 }
 
-func (m *shareModel) getFraction(shares []*gatewayShare, index int) float64 {
+func (m *shareModel) getFraction(shares []*shareState, index int) float64 {
 	total := 0.0
 	for _, each := range shares {
 		total += each.getShare(m.now)
@@ -57,11 +57,11 @@ func (m *shareModel) run(duration time.Duration, getDelay func(index int, load f
 		}
 		minLoad, maxLoad = min(minLoad, loads[0]), max(maxLoad, loads[0])
 		for client, shares := range m.shares {
-			samples := make([]latencySample, len(shares))
+			samples := make([]Sample, len(shares))
 			for index := range samples {
 				for range int(modelOrderCount*m.getFraction(shares, index) + m.random.Float64()) {
 					latency := 15*time.Millisecond + time.Duration(m.random.ExpFloat64()*float64(10*time.Millisecond))
-					samples[index].recordOutcome(latency+getDelay(index, loads[index]), m.lateLimits[client])
+					samples[index].RecordOutcome(latency+getDelay(index, loads[index]), m.lateLimits[client])
 				}
 			}
 			m.lateLimits[client] = updateShares(m.now, shares, samples, m.lateLimits[client])
