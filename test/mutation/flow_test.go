@@ -53,7 +53,7 @@ var flowRules = []struct {
 	{"a waiter is refused, not unknown", contentionTrace, edit{"kv/txn/admission.go", `unreachable", ErrOverloaded`, `unreachable", ErrUnavailable`}},
 	{"restocks pass the waiters", contentionTrace, edit{"kv/txn/admission.go", " && !new(t.getMutation(i)).IsIncrement()", ""}},
 	{"a key's window outlasts its bursts", slowSaleTrace, edit{"kv/router/windows.go", ", Horizon: flow.KeyHorizon", ""}},
-	{"S34 a selling item has no waiters", sellingTrace, edit{"kv/mvcc/stock_reserved.go", "e.sales.isSelling(row, now) &&", "now < 0 &&"}},
+	{"S34 a selling item has no waiters", sellingTrace, edit{"kv/mvcc/stock_reserved.go", "e.isSelling(row, command.StartTS, now) &&", "now < 0 &&"}},
 	{"S34 own locks reject no order", stockModelTest, edit{"kv/mvcc/stock_reserved.go", " - r.getUnitsByPrimary()[ownHash]", ""}},
 	{"S34 younger locks reject no cart", stockModelTest, edit{"kv/mvcc/stock_reserved.go", "!command.AwaitsYoungerLocks ||", "true ||"}},
 	{"S34 carts do not wait for scarce items", sellingTrace, edit{"kv/txn/attempt_commands.go", " && !a.hasScarceKey", ""}},

@@ -20,6 +20,9 @@ type Evaluator struct {
 	commits recentCommits
 	sales   recentSales
 	Floors  Floors
+	// startedAt and inheritedCommitTS are the time and the state's highest commit_ts when the leadership began.
+	startedAt         time.Duration
+	inheritedCommitTS keyspace.Timestamp
 
 	locks       slotTable[Lock]
 	sharedLocks lockTable
@@ -46,6 +49,9 @@ func NewEvaluator(state *State, now time.Duration) *Evaluator {
 		safePoint:    state.safePoint,
 		collectPoint: state.collectPoint,
 		sealTS:       state.sealTS,
+
+		startedAt:         now,
+		inheritedCommitTS: state.maxCommitTS,
 	}
 	var request kv.Lock
 	for slot, stored := range state.locks.all() {

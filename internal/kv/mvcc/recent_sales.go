@@ -1,6 +1,11 @@
 package mvcc
 
-import "time"
+import (
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/disk/storage"
+)
 
 // A stock counter is selling while its placements' locks mostly commit (S34). A counter with few sales, or
 // whose locks roll back, keeps its orders waiting, because its locked units may well stay unsold.
@@ -22,6 +27,8 @@ func getSalesPeriod(now time.Duration) uint32 { return uint32(now/salesPeriod) +
 type salesRecord struct {
 	score       int
 	committedAt time.Duration
+	// hasInheritedSales is set once score includes the sales of earlier leaders.
+	hasInheritedSales bool
 }
 
 func (r salesRecord) getScore(now time.Duration) int {
@@ -43,14 +50,19 @@ func (s recentSales) addCommit(lock *Lock, now time.Duration) {
 	if !lock.isStockDecrement || lock.row.maxScorePeriod == getSalesPeriod(now) {
 		return
 	}
-	record, isKnown := s[lock.row.hash]
+	if s.addSales(lock.row.hash, 1, now) == maxSalesScore {
+		lock.row.maxScorePeriod = getSalesPeriod(now)
+	}
+}
+
+func (s recentSales) addSales(hash uint64, saleCount int, now time.Duration) (score int) {
+	record, isKnown := s[hash]
 	if !isKnown && len(s) >= maxSalesRecordCount {
 		clear(s)
 	}
-	record = salesRecord{score: min(record.getScore(now)+commitScore, maxSalesScore), committedAt: now}
-	if s[lock.row.hash] = record; record.score == maxSalesScore {
-		lock.row.maxScorePeriod = getSalesPeriod(now)
-	}
+	record.score, record.committedAt = min(record.getScore(now)+saleCount*commitScore, maxSalesScore), now
+	s[hash] = record
+	return record.score
 }
 
 func (s recentSales) addRollback(lock *Lock) {
@@ -62,4 +74,31 @@ func (s recentSales) addRollback(lock *Lock) {
 		lock.row.maxScorePeriod = 0
 		s[lock.row.hash] = record
 	}
+}
+
+// isSelling reports whether row is selling for an attempt that began at startTS, which is zero for a check.
+// In a leadership's first salesTimeout, the sales that earlier leaders have left in the write buffers count too.
+func (e *Evaluator) isSelling(row *Row, startTS keyspace.Timestamp, now time.Duration) bool {
+	if now-e.startedAt <= salesTimeout && !e.sales[row.hash].hasInheritedSales {
+		oldestTS := keyspace.NewTimestamp(max(startTS, e.inheritedCommitTS).Time().Add(-salesTimeout))
+		e.sales.addSales(row.hash, e.state.countBufferedDecrements(row, oldestTS, e.inheritedCommitTS), now)
+		record := e.sales[row.hash]
+		record.hasInheritedSales = true
+		e.sales[row.hash] = record
+	}
+	return e.sales.isSelling(row, now)
+}
+
+// countBufferedDecrements counts the negative deltas of row from oldestTS to newestTS, until they give maxSalesScore.
+func (s *State) countBufferedDecrements(row *Row, oldestTS, newestTS keyspace.Timestamp) (count int) {
+	s.visitInMemory(row.key, row.hash, func(cell storage.Cell) (needsMore bool, _ error) {
+		counter, deltas := decodeCounter(cell.Value)
+		for deltas.Len() > 0 {
+			if change := counter.readDelta(&deltas); change.amount < 0 && oldestTS <= change.commitTS && change.commitTS <= newestTS {
+				count++
+			}
+		}
+		return counter.maxCommitTS >= oldestTS && count*commitScore < maxSalesScore, nil
+	})
+	return count
 }

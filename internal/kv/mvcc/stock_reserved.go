@@ -27,7 +27,7 @@ func (e *Evaluator) failsAsReserved(row *Row, command *kv.Command, now time.Dura
 		pathReservedAfterWait.Record()
 		return true
 	}
-	if e.sales.isSelling(row, now) && !row.fitsBeside(row.sumCompetingUnits(command), &command.Mutation) {
+	if e.isSelling(row, command.StartTS, now) && !row.fitsBeside(row.sumCompetingUnits(command), &command.Mutation) {
 		pathReservedWhileSelling.Record()
 		return true
 	}

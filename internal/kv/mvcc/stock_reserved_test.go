@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
 
@@ -68,7 +69,7 @@ func (m *stockModel) sendDecrement() kv.Status {
 			competing -= min(lock.Delta, 0)
 		}
 	}
-	isSelling := m.evaluator.sales.isSelling(&Row{hash: hashKey(ruleKey)}, 0)
+	isSelling := m.evaluator.isSelling(&Row{key: ruleKey, hash: hashKey(ruleKey)}, command.StartTS, 0)
 	expected := []kv.Status{kv.StatusBlocked, MustWait}
 	switch {
 	case m.value-decrements >= quantity:
@@ -114,4 +115,38 @@ func TestCounterIsSellingWhileItsLocksMostlyCommit(t *testing.T) {
 		sales.addRollback(lock)
 	}
 	require.False(t, sales.isSelling(lock.row, 0))
+}
+
+func TestNewLeaderCountsTheRecentSalesOfEarlierLeaders(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		saleCount int64
+		idleTime  time.Duration
+		expected  kv.Status
+	}{
+		"eight recent sales": {8, salesTimeout / 2, kv.StatusReserved},
+		"seven recent sales": {7, salesTimeout / 2, MustWait},
+		"eight old sales":    {8, 2 * salesTimeout, MustWait},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, clock := newHarness(t), keyspace.NewTimestamp(time.Unix(1000, 0))
+			h.evaluate(createCounter(1, testCase.saleCount+1))
+			h.evaluate(commit(1, 2))
+			sendPlacement := func() kv.Status {
+				clock += 2
+				command := decrement(clock, 1)
+				command.Op, command.Primary, command.MayExhaust = kv.OpPrewriteFirst, makeKey(fmt.Sprint("order ", clock)), true
+				return h.evaluate(command).Status
+			}
+			for range testCase.saleCount {
+				require.Equal(t, ok, sendPlacement())
+				h.evaluate(commit(clock, clock+1))
+			}
+			h.apply()
+			h.changeLeader()
+			clock = keyspace.NewTimestamp(clock.Time().Add(testCase.idleTime))
+			require.Equal(t, ok, sendPlacement(), "the last unit")
+			require.Equal(t, testCase.expected, sendPlacement())
+			require.Equal(t, testCase.expected, sendPlacement(), "the sales count once")
+		})
+	}
 }
