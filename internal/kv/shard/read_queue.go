@@ -16,6 +16,8 @@ const (
 	maxPartKeyCount    = 512
 	// A full page is about 256 of the largest orders.
 	maxRunningScanCount = 8
+	// A list mostly waits for one read of the disk.
+	maxRunningListCount, maxListRowCount = 24, 128
 	// These bound the memory that a leader keeps for its rounds.
 	maxSpareCount, maxSpareReadCount = 3, 1024
 )
@@ -25,15 +27,25 @@ const (
 type readQueue struct {
 	queuedReads     []read
 	runningKeyCount int
-	// Scans have their own queue and limit, because one can take as long as thousands of key reads.
-	queuedScans      []read
-	runningScanCount int
+	// Scans have their own queues and limits, because one can take as long as thousands of key reads. Lists are short ones within a position.
+	scans, lists scanQueue
 	// A counter at an old snapshot costs all its later commits, so equal reads share one row while it is being read.
 	runningRows map[rowID]runningRow
 	// spareReads are empty slices for the reads of later rounds.
 	spareReads [][]read
 	// encodedRow is scratch space.
 	encodedRow []byte
+}
+
+type scanQueue struct {
+	queued       []read
+	runningCount int
+}
+
+func (q *scanQueue) add(r *read) {
+	if len(q.queued) <= flow.MaxQueuedLoads {
+		q.queued = append(q.queued, *r)
+	}
 }
 
 type rowID struct {
@@ -59,10 +71,10 @@ func (l *leader) executeReads(reads []read, replies *outbox) {
 		l.prefetchRows(group)
 		for i := range group {
 			switch r := &group[i]; {
+			case r.isScanOfOnePosition() && r.bounds.Limit <= maxListRowCount:
+				l.lists.add(r)
 			case r.Op == kv.OpScan:
-				if len(l.queuedScans) <= flow.MaxQueuedLoads {
-					l.queuedScans = append(l.queuedScans, *r)
-				}
+				l.scans.add(r)
 			case r.Op == kv.OpReadSettled:
 				l.answerSettledRead(r, replies)
 			case !l.answerFromMemory(r, replies) && hasKeyRoom:
@@ -111,9 +123,14 @@ func (l *leader) startQueuedReads() {
 			l.executeKeyReads(part)
 		}
 	}
-	for len(l.queuedScans) > 0 && l.runningScanCount < maxRunningScanCount {
-		if part := l.takeReads(&l.queuedScans, 1); len(part) > 0 {
-			l.executeScan(&part[0])
+	l.startQueuedScans(&l.lists, maxRunningListCount)
+	l.startQueuedScans(&l.scans, maxRunningScanCount)
+}
+
+func (l *leader) startQueuedScans(queue *scanQueue, maxRunningCount int) {
+	for len(queue.queued) > 0 && queue.runningCount < maxRunningCount {
+		if part := l.takeReads(&queue.queued, 1); len(part) > 0 {
+			l.executeScan(queue, &part[0])
 		}
 	}
 }
@@ -165,10 +182,10 @@ func (l *leader) executeKeyReads(reads []read) {
 	})
 }
 
-func (l *leader) executeScan(r *read) {
+func (l *leader) executeScan(queue *scanQueue, r *read) {
 	scanner := l.machine.NewScanner(r.Key, r.bounds)
 	var reply kv.Reply
-	l.runningScanCount++
+	queue.runningCount++
 	l.runRead(func() (err error) {
 		reply.Value, reply.CommitTS, err = scanner.Scan(r.StartTS)
 		if seed := r.bounds.Filter.SummarySeed; seed != 0 && err == nil {
@@ -177,7 +194,7 @@ func (l *leader) executeScan(r *read) {
 		return err
 	}, func(replies *outbox) {
 		l.addReadReply(replies, r, &reply)
-		l.runningScanCount--
+		queue.runningCount--
 	})
 }
 

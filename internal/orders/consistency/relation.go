@@ -21,6 +21,7 @@ const (
 	relationPurchase                   // By shopper, sale and item: the purchase counter, and held or captured units with a limit that were not returned.
 	relationCounter                    // By item or account: its counter, and its initial value.
 	relationAdjustment                 // By item or account: the stored sum of its adjustments, and their records.
+	relationCopy                       // By order, commit_ts and contents: the records that have a copy, and the copies in holds.
 	RelationCount
 )
 
@@ -55,6 +56,11 @@ func DescribeMismatch(r Relation, key string, sums [2]int64) string {
 		return fmt.Sprintf("%s %q has %d counters and %d initial values, expected one of each", fields[0], fields[1], sums[Left], sums[Right])
 	case relationAdjustment:
 		return fmt.Sprintf("%s %q was adjusted by %d, but its adjustment records add up to %d", fields[0], fields[1], sums[Left], sums[Right])
+	case relationCopy:
+		if sums[Left] > sums[Right] {
+			return fmt.Sprintf("the hold of order %q has no copy of its record at commit_ts %s", fields[0], fields[1])
+		}
+		return fmt.Sprintf("the hold of order %q has a copy at commit_ts %s that is not its record", fields[0], fields[1])
 	case relationHold:
 		state, _ := strconv.Atoi(fields[3]) // Formatted by addHoldTerm.
 		contents := fmt.Sprintf("shopper %q, amount %s, %s", fields[0], fields[2], jorvikv1.OrderState(state))

@@ -17,19 +17,20 @@ func (v *Visitor) visitStoredRow(row kv.Row) error {
 	if !schema.IsStorableRow(row) {
 		return fmt.Errorf("the row with the key %q is not one that a cluster stores", row.Key)
 	}
+	var err error
 	switch identifier, tag, _ := schema.SplitKey(row.Key); {
 	case row.Kind == kv.RowFence:
-		return nil
 	case keyspace.Table(row.Key[0]) == schema.TableOrder:
-		return decodeAndVisit(row, schema.DecodeOrderRow, v.VisitOrder)
+		err = decodeAndVisit(row, schema.DecodeOrderRow, v.VisitOrder)
 	case keyspace.Table(row.Key[0]) == schema.TableCoupon:
-		return decodeAndVisit(row, schema.DecodeCouponRow, v.VisitCoupon)
+		err = decodeAndVisit(row, schema.DecodeCouponRow, v.VisitCoupon)
 	case tag == schema.TagHold:
-		return decodeAndVisit(row, schema.DecodeHoldRow, v.VisitHold)
+		err = decodeAndVisit(row, schema.DecodeHoldRow, v.VisitHold)
 	case keyspace.Table(row.Key[0]) != schema.TableAdjustment:
-		if err := v.visitLedgerRow(row, string(identifier), tag); err != nil {
-			return err
-		}
+		err = v.visitLedgerRow(row, string(identifier), tag)
+	}
+	if err != nil {
+		return err
 	}
 	return schema.VisitInternalRow(row, v)
 }

@@ -3,8 +3,11 @@ package consistency
 import (
 	"strconv"
 
+	"github.com/cespare/xxhash/v2"
+
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/wire"
 	"github.com/jorvik-market/jorvik/internal/orders/schema"
 )
 
@@ -152,6 +155,17 @@ func (v *Visitor) VisitAdjustment(table keyspace.Table, identifier string, delta
 // VisitPurchaseCount implements schema.InternalRowVisitor.
 func (v *Visitor) VisitPurchaseCount(shopperID, saleID, itemID string, count int64) {
 	v.addTerm(relationPurchase, Left, count, shopperID, saleID, itemID)
+}
+
+// VisitCopiedRecord implements schema.InternalRowVisitor.
+func (v *Visitor) VisitCopiedRecord(table keyspace.Table, orderID string, commitTS keyspace.Timestamp, record []byte) {
+	side := Left
+	if table != schema.TableOrder {
+		side = Right
+	}
+	v.key = strconv.AppendUint(append(append(v.key[:0], orderID...), separator...), uint64(commitTS), 10)
+	v.key = wire.AppendUint64(append(v.key, separator...), xxhash.Sum64(record))
+	v.Collector.AddTerm(relationCopy, side, v.key, 1)
 }
 
 // VisitRefund implements schema.InternalRowVisitor.

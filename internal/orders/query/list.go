@@ -8,7 +8,6 @@ import (
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
-	"github.com/jorvik-market/jorvik/internal/kv/txn"
 	"github.com/jorvik-market/jorvik/internal/orders/apierror"
 	"github.com/jorvik-market/jorvik/internal/orders/schema"
 )
@@ -104,74 +103,6 @@ func refuseFutureCursor(
 		}
 		done(response, err)
 	}
-}
-
-func (r *Reader) newHoldRange(a *schema.Arena, shopperID, scope string) keyRange {
-	return keyRange{
-		scope: scope, clusterID: r.Metadata.GetClusterID(),
-		start: a.BuildTaggedKey(schema.TableShopper, shopperID, schema.TagHold),
-		end:   a.BuildTaggedKey(schema.TableShopper, shopperID, schema.TagHold+1),
-	}
-}
-
-// listShopperOrders lists a page of the shopper's holds, and reads their orders
-// at the same snapshot.
-func (r *Reader) listShopperOrders(request *jorvikv1.ListOrdersRequest, scope string, done func(*jorvikv1.ListOrdersResponse, error)) {
-	var a schema.Arena
-	holdRange := r.newHoldRange(&a, request.ShopperId, scope)
-	holds := newValueListing(
-		holdRange,
-		schema.TagHold,
-		schema.DecodeHoldRow,
-		func(hold *jorvikv1.Hold) bool { return matchesState(hold.State, request) },
-	)
-	listPage(r, request, holds, func(p page[*jorvikv1.Hold], err error) {
-		if err != nil {
-			done(nil, err)
-			return
-		}
-		keys := make([][]byte, len(p.elements))
-		for index, hold := range p.elements {
-			keys[index] = a.BuildKey(schema.TableOrder, hold.OrderId)
-		}
-		r.Coordinator.Read(keyspace.Timestamp(p.snapshotTS), keys, func(result txn.ReadResult) {
-			if result.Err != nil {
-				done(nil, apierror.ConvertError(result.Err))
-				return
-			}
-			var response *jorvikv1.ListOrdersResponse
-			r.RunDecoder(len(keys), func() { response, err = joinOrders(request, holdRange, p, result) }, func() { done(response, err) })
-		})
-	})
-}
-
-// joinOrders builds the page of orders from a page of holds and their records.
-func joinOrders(
-	request *jorvikv1.ListOrdersRequest,
-	holdRange keyRange,
-	holds page[*jorvikv1.Hold],
-	records txn.ReadResult,
-) (*jorvikv1.ListOrdersResponse, error) {
-	response := &jorvikv1.ListOrdersResponse{SnapshotTs: holds.snapshotTS, NextPageToken: holds.nextPageToken}
-	byteCount := 0
-	for index, row := range records.Rows {
-		orderID := holds.elements[index].OrderId
-		order, err := schema.DecodeOrder(orderID, row.Value, row.CommitTS)
-		if err != nil {
-			return nil, err
-		}
-		if uint64(row.CommitTS) > request.ChangedAfterTs && MatchesFilters(order, request) {
-			if byteCount += measureElement(order, row); byteCount > maxPageBytes {
-				response.NextPageToken = holdRange.encodePageToken(
-					records.SnapshotTS,
-					new(schema.Arena).BuildHoldKey(request.ShopperId, orderID),
-				)
-				break
-			}
-			response.Orders = append(response.Orders, order)
-		}
-	}
-	return response, nil
 }
 
 // ValidateOrderFilters returns an INVALID_ARGUMENT error unless the filters of request are well formed.

@@ -21,7 +21,8 @@ func AppendPlacementMutations(mutations []kv.Mutation, a *schema.Arena, request 
 		return added
 	}
 	orderKey := a.BuildKey(schema.TableOrder, request.OrderId)
-	add(kv.Insert, orderKey).Value = a.Commit(schema.AppendHeldRecord(a.Buffer, request))
+	record := a.Commit(schema.AppendHeldRecord(a.Buffer, request))
+	add(kv.Insert, orderKey).Value = record
 	for _, line := range request.Lines {
 		stock := add(kv.Add, a.BuildKey(schema.TableStock, line.ItemId))
 		stock.Delta, stock.Bound, stock.MayExhaust = -line.Quantity, getBound(-line.Quantity), true
@@ -31,7 +32,7 @@ func AppendPlacementMutations(mutations []kv.Mutation, a *schema.Arena, request 
 	}
 	balance := add(kv.Add, a.BuildKey(schema.TableShopper, request.ShopperId))
 	balance.Delta, balance.Bound = -request.Amount, getBound(-request.Amount)
-	balance.Value = a.Commit(schema.AppendHold(a.Buffer, schema.StateHeld, request.Amount))
+	balance.Value = a.Commit(schema.AppendHold(a.Buffer, request.ShopperId, request.Amount, record))
 	for _, line := range request.Lines {
 		if line.PerShopperLimit > 0 {
 			purchased := add(kv.AddOrCreate, a.BuildPurchasedKey(request.ShopperId, request.SaleId, line.ItemId))

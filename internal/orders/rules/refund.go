@@ -76,15 +76,18 @@ func AddRefund(order *jorvikv1.Order, request *jorvikv1.RefundOrderRequest) bool
 // record is the refund's own row, at refundKey.
 func BuildRefund(request *jorvikv1.RefundOrderRequest, stored kv.Row, refunded *jorvikv1.Order, refundKey, record []byte) []kv.Mutation {
 	var a schema.Arena
+	orderRecord := schema.EncodeRefundedRecord(stored.Value, refunded)
+	balance := newAddition(a.BuildKey(schema.TableShopper, refunded.ShopperId), request.Amount)
+	balance.Value = schema.AppendHold(nil, refunded.ShopperId, refunded.Amount, orderRecord)
 	mutations := []kv.Mutation{
 		{
 			Kind:     kv.CompareAndPut,
 			Key:      a.BuildKey(schema.TableOrder, request.OrderId),
 			Expected: stored.Value,
-			Value:    schema.EncodeRefundedRecord(stored.Value, refunded),
+			Value:    orderRecord,
 		},
 		{Kind: kv.Insert, Key: refundKey, Value: record},
-		newAddition(a.BuildKey(schema.TableShopper, refunded.ShopperId), request.Amount),
+		balance,
 	}
 	for _, line := range refunded.Lines {
 		if quantity := jorvikv1.GetReturnedQuantity(request.ReturnedLines, line.ItemId); quantity > 0 {

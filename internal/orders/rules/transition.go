@@ -19,14 +19,21 @@ func AppendTransition(
 	held kv.Row,
 	target jorvikv1.OrderState,
 ) []kv.Mutation {
-	mutations = append(mutations, kv.Mutation{
-		Kind:     kv.CompareAndPut,
-		Key:      held.Key,
-		Expected: held.Value,
-		Value:    a.Commit(schema.AppendFinalRecord(a.Buffer, held, target)),
-	})
+	return appendFinalChange(mutations, a, order, held, target, a.Commit(schema.AppendFinalRecord(a.Buffer, held, target)))
+}
+
+// appendFinalChange appends the mutations that replace held with record, whose state is target.
+func appendFinalChange(
+	mutations []kv.Mutation,
+	a *schema.Arena,
+	order *jorvikv1.Order,
+	held kv.Row,
+	target jorvikv1.OrderState,
+	record []byte,
+) []kv.Mutation {
+	mutations = append(mutations, kv.Mutation{Kind: kv.CompareAndPut, Key: held.Key, Expected: held.Value, Value: record})
 	// The hold's versions may commit in either order. The primary orders their timestamps.
-	hold := a.Commit(schema.AppendHold(a.Buffer, target, order.Amount))
+	hold := a.Commit(schema.AppendHold(a.Buffer, order.ShopperId, order.Amount, record))
 	if !target.IsReleased() {
 		return append(mutations, kv.Mutation{Kind: kv.InsertDependent, Key: a.BuildHoldKey(order.ShopperId, order.OrderId), Value: hold})
 	}
@@ -41,8 +48,8 @@ func AppendTransition(
 
 // BuildLateCapture returns the capture of a restored hold. It fails unless expiry is still suspended.
 func BuildLateCapture(order *jorvikv1.Order, held kv.Row) []kv.Mutation {
-	mutations := BuildTransition(new(schema.Arena), order, held, schema.StateCaptured)
-	mutations[0].Value = schema.AppendLateCaptureRecord(nil, held)
+	record := schema.AppendLateCaptureRecord(nil, held)
+	mutations := appendFinalChange(nil, new(schema.Arena), order, held, schema.StateCaptured, record)
 	return append(mutations, newAddition(schema.SuspensionKey, -1))
 }
 

@@ -11,7 +11,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/orders/apierror"
 )
 
-// InternalRowVisitor receives the rows that no listing shows. A table is TableStock or TableShopper.
+// InternalRowVisitor receives what no listing shows. The table of a counter is TableStock or TableShopper.
 type InternalRowVisitor interface {
 	VisitCounter(table keyspace.Table, identifier string)
 	VisitInitialValue(table keyspace.Table, identifier string)
@@ -19,6 +19,8 @@ type InternalRowVisitor interface {
 	VisitAdjustment(table keyspace.Table, identifier string, delta int64)
 	VisitPurchaseCount(shopperID, saleID, itemID string, count int64)
 	VisitRefund(commitTS keyspace.Timestamp, contentsHash []byte)
+	// VisitCopiedRecord takes a record in TableOrder that says that it has a copy, or such a copy in TableShopper.
+	VisitCopiedRecord(table keyspace.Table, orderID string, commitTS keyspace.Timestamp, record []byte)
 }
 
 // VisitInternalRow passes a row that IsStorableRow accepts to visitor, if it has a method for that kind.
@@ -28,7 +30,15 @@ func VisitInternalRow(row kv.Row, visitor InternalRowVisitor) error {
 	}
 	table := keyspace.Table(row.Key[0])
 	switch identifier, tag, suffix := SplitKey(row.Key); {
-	case table == TableOrder || table == TableCoupon || tag == TagHold:
+	case table == TableOrder && isCopied(row.Value):
+		visitor.VisitCopiedRecord(table, decodeOrderID(identifier), row.CommitTS, row.Value)
+	case table == TableOrder || table == TableCoupon:
+	case tag == TagHold:
+		hold, err := parseHoldRow(row)
+		if record := hold.buildRecord(); record != nil {
+			visitor.VisitCopiedRecord(table, decodeOrderID(suffix), row.CommitTS, record)
+		}
+		return err
 	case table == TableAdjustment:
 		return visitRequestRecord(row, visitor)
 	case tag == TagInitial:
@@ -91,7 +101,7 @@ func IsStorableRow(row kv.Row) bool {
 	case isLedger && tag == TagInitial && row.Kind == kv.RowValue:
 		_, err = DecodeInitial(identifier, row.Value)
 	case table == TableShopper && tag == TagHold && row.Kind == kv.RowValue:
-		_, err = DecodeHoldRow(row)
+		_, _, err = DecodeOrderOfHold(row)
 	case row.Kind == kv.RowCounter && len(row.Value) > 0:
 		_, err = kv.DecodeGate(row.Value)
 		return err == nil && table == TableStock && tag == TagNone && row.Counter >= 0

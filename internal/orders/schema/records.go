@@ -21,7 +21,6 @@ import (
 //	         coupon code, sale ID, amount, (item ID, quantity, limit, [amount])...
 //	metadata: length, (key, value)..., sorted by key
 //	refunds: length, commit_ts of the capture, amount, the returned quantity of each line
-//	hold:    state, amount
 //	coupon:  the ID of the order that redeemed it, without a prefix, or nothing
 //	initial: the starting stock or balance
 
@@ -35,7 +34,9 @@ const (
 
 const (
 	// The first byte of an order record has its state, and flags.
-	stateMask      = 0x0f
+	stateMask = 0x07
+	// flagIsCopied marks a record of which the hold has a copy: every finished order's, from directory format 4 on.
+	flagIsCopied   = 0x08
 	flagHasTimeout = 0x10
 	flagHasRefunds = 0x20
 	// flagIsCapturedLate marks a restored hold that was captured after its expiry.
@@ -51,7 +52,7 @@ const (
 // AppendFinalRecord appends the record that replaces held after a capture, a
 // cancellation or an expiry.
 func AppendFinalRecord(buffer []byte, held kv.Row, state jorvikv1.OrderState) []byte {
-	buffer = wire.AppendUint64(append(buffer, byte(state)|held.Value[0]&^stateMask), held.CommitTS)
+	buffer = wire.AppendUint64(append(buffer, byte(state)|flagIsCopied|held.Value[0]&^stateMask), held.CommitTS)
 	return append(buffer, held.Value[1:]...)
 }
 
@@ -63,7 +64,7 @@ func EncodeRefundedRecord(captured []byte, order *jorvikv1.Order) []byte {
 	}
 	reader := wire.NewReader(captured)
 	readRecordHead(&reader, 0)
-	record := append([]byte{captured[0] | flagHasRefunds}, captured[1:len(captured)-reader.Len()]...)
+	record := append([]byte{captured[0] | flagHasRefunds | flagIsCopied}, captured[1:len(captured)-reader.Len()]...)
 	if captured[0]&flagHasRefunds != 0 {
 		reader.Bytes()
 	}
@@ -126,7 +127,7 @@ func GetExpiry(key, value []byte, commitTS keyspace.Timestamp) (expiry keyspace.
 // GetCaptureDeadline returns the lowest commit_ts at which a capture may not write record, which is that of
 // expires_at. It is zero if the hold has no timeout, or if no capture before expires_at writes such a record.
 func GetCaptureDeadline(record []byte) keyspace.Timestamp {
-	if len(record) == 0 || record[0]&^flagHasOptions != byte(StateCaptured)|flagHasTimeout {
+	if len(record) == 0 || record[0]&^(flagHasOptions|flagIsCopied) != byte(StateCaptured)|flagHasTimeout {
 		return 0
 	}
 	reader := wire.NewReader(record)
@@ -218,27 +219,6 @@ func DecodeOrderRow(row kv.Row) (*jorvikv1.Order, error) { return new(OrderBuffe
 func (b *OrderBuffer) DecodeRow(row kv.Row) (*jorvikv1.Order, error) {
 	orderID, _, _ := SplitKey(row.Key)
 	return b.Decode(decodeOrderID(orderID), row.Value, row.CommitTS)
-}
-
-// AppendHold appends the value of an order's hold.
-func AppendHold(buffer []byte, state jorvikv1.OrderState, amount int64) []byte {
-	return wire.AppendUvarint(append(buffer, byte(state)), uint64(amount))
-}
-
-// DecodeHoldRow decodes a row with TagHold.
-func DecodeHoldRow(row kv.Row) (*jorvikv1.Hold, error) {
-	shopperID, _, orderID := SplitKey(row.Key)
-	reader := wire.NewReader(row.Value)
-	hold := &jorvikv1.Hold{
-		ShopperId: string(shopperID),
-		OrderId:   decodeOrderID(orderID),
-		State:     parseState(reader.Byte(), &reader),
-		Amount:    int64(reader.Uvarint()),
-	}
-	if reader.Err() != nil {
-		return nil, apierror.NewCorruptionError("hold of order", hold.OrderId)
-	}
-	return hold, nil
 }
 
 // DecodeCouponRow decodes a row of TableCoupon.

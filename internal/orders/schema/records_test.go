@@ -42,7 +42,7 @@ func TestRecordRoundTrip(t *testing.T) {
 func FuzzStoredValues(f *testing.F) {
 	request := &jorvikv1.PlaceOrderRequest{ShopperId: "s", Lines: []*jorvikv1.OrderLine{{ItemId: "i", Quantity: 1}}}
 	f.Add(AppendHeldRecord(nil, request))
-	f.Add(AppendHold(nil, StateCaptured, 300))
+	f.Add(AppendHold(nil, "s", 300, AppendFinalRecord(nil, kv.Row{Value: AppendHeldRecord(nil, request)}, StateCaptured)))
 	f.Add(EncodeRejectionFence(jorvikv1.RejectReason_REJECT_REASON_SOLD_OUT, request, "i"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if order, err := DecodeOrder("o", data, 1); err == nil {
@@ -52,7 +52,7 @@ func FuzzStoredValues(f *testing.F) {
 			require.True(t, HasSameContents(again, request))
 		}
 		if hold, err := DecodeHoldRow(kv.Row{Key: new(Arena).BuildHoldKey("s", "o"), Value: data}); err == nil {
-			require.Equal(t, data[0], AppendHold(nil, hold.State, hold.Amount)[0])
+			require.Equal(t, data[0], byte(hold.State))
 		}
 		if outcome, _, err := DecodeFence("o", data); err == nil {
 			require.Equal(t, outcome.RejectReason == 0, outcome.Status == jorvikv1.OutcomeStatus_OUTCOME_STATUS_ABORTED)

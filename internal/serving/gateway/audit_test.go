@@ -36,6 +36,10 @@ func (k *rowKind) VisitAdjustment(keyspace.Table, string, int64)    { k.name = "
 func (k *rowKind) VisitPurchaseCount(_, _, _ string, _ int64)       { k.name = "purchase count" }
 func (k *rowKind) VisitRefund(keyspace.Timestamp, []byte)           { k.name = "refund" }
 
+func (k *rowKind) VisitCopiedRecord(keyspace.Table, string, keyspace.Timestamp, []byte) {
+	k.name = "copied record"
+}
+
 // startRowOmittingProxy forwards unary calls to the gateway, and removes omittedRow from backups.
 func (f *fixture) startRowOmittingProxy(omittedRow *atomic.Value) (address string) {
 	server := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
@@ -107,7 +111,7 @@ func TestAuditFailsWithoutAnyInternalRow(t *testing.T) {
 			assert.Len(t, listViolations(), 1, "without the %s %q", kind.name, row)
 		}
 	}
-	require.Equal(t, map[string]int{"counter": 3, "initial value": 3, "adjustment sum": 2, "adjustment": 2, "purchase count": 1, "refund": 2}, rowCounts)
+	require.Equal(t, map[string]int{"counter": 3, "initial value": 3, "adjustment sum": 2, "adjustment": 2, "purchase count": 1, "refund": 2, "copied record": 4}, rowCounts)
 }
 
 func (f *fixture) runAudit(runsOnServers bool) *audit.Report {

@@ -108,7 +108,8 @@ func (h *historyLoader) addOrder(b *historyBatch, index int64) {
 	orderKey := a.BuildKey(schema.TableOrder, request.OrderId)
 	storedOrderID, _, _ := schema.SplitKey(orderKey)
 	b.addValue(orderKey, stateTS, record)
-	b.addValue(a.BuildHoldKey(request.ShopperId, request.OrderId), stateTS, a.Commit(schema.AppendHold(a.Buffer, state, o.amount)))
+	hold := a.Commit(schema.AppendHold(a.Buffer, request.ShopperId, o.amount, record))
+	b.addValue(a.BuildHoldKey(request.ShopperId, request.OrderId), stateTS, hold)
 	b.addValue(a.BuildKey(schema.TableCoupon, request.CouponCode), placedTS, storedOrderID)
 }
 
