@@ -69,6 +69,8 @@ func (m *machine) BeginCheckpoint(uint64) storage.Checkpoint {
 
 func (m *machine) FinishCheckpoint(view storage.View) { view.Release() }
 
+func (m *machine) ReplaceView(view storage.View) { view.Release() }
+
 func (m *machine) IsWarming() bool { return false }
 
 func (m *machine) StartLeading() {

@@ -23,6 +23,8 @@ type cursor struct {
 	err error
 	// filter skips the partitions and blocks that hold no selected cell.
 	filter timeFilter
+	// readsWholePosition makes seekKey read the following blocks of its position with the first.
+	readsWholePosition bool
 
 	run            *run
 	partitionIndex int
@@ -44,7 +46,13 @@ type cursor struct {
 // position. partitionIndex is the result of run.findPartition.
 func (c *cursor) seekKey(run *run, partitionIndex int, key []byte, position keyspace.Position) bool {
 	c.run, c.readaheadCount, c.err = run, 1, nil
-	if !c.loadPartition(partitionIndex) || !c.loadSelectedBlock(c.run.findBlock(c.partitionIndex, c.page, position)) {
+	if !c.loadPartition(partitionIndex) {
+		return false
+	}
+	if c.readsWholePosition {
+		c.readaheadCount = run.countPositionBlocks(c.partitionIndex, c.page, position)
+	}
+	if !c.loadSelectedBlock(run.findBlock(c.partitionIndex, c.page, position)) {
 		return false
 	}
 	for isTieResolved := c.filter.minTime > 0; c.advanceTo(position); {
@@ -168,7 +176,7 @@ func (c *cursor) readBlock(partition *partition, index int) ([]byte, error) {
 func (c *cursor) fillBuffer(partition *partition, blockIndex int) error {
 	c.bufferStart, c.bufferEnd = blockIndex, min(blockIndex+c.readaheadCount, int(partition.blockCount))
 	start, end := partition.getBlockOffset(c.page, c.bufferStart), partition.getBlockOffset(c.page, c.bufferEnd)
-	if c.readaheadCount >= minLongScanBlocks {
+	if c.readaheadCount >= minLongScanBlocks && !c.readsWholePosition {
 		_ = partition.segment.file.Prefetch(partition.offset+int64(start), longScanPrefetchSize) // The reads report any error.
 	}
 	c.readaheadCount = min(2*c.readaheadCount, maxVersion1PartitionBlocks)

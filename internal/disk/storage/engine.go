@@ -29,7 +29,9 @@ type Config struct {
 	GetLoggedBytes func() int64
 	// EvictionOrder lists the tables whose key indexes are evicted before those of others, in that order.
 	EvictionOrder []keyspace.Table
-	Logger        *slog.Logger
+	// GroupedTable, if not zero, is read by scans of one position. Outside peaks its stores keep few runs, at the cost of more merges.
+	GroupedTable keyspace.Table
+	Logger       *slog.Logger
 	// IsSynchronous merges inside Commit and starts no goroutine, so that a seeded
 	// simulation can replay the engine. It is off because it makes a checkpoint
 	// wait for unpaced merges; turn it on only in tests (journal/storage.md).

@@ -42,6 +42,8 @@ type lookupKey struct {
 	// candidates starts with the highest version bound. partitionIndex belongs to the first.
 	candidates     []candidate
 	partitionIndex int
+	// readsWholePosition is that of the cursor that will read the key.
+	readsWholePosition bool
 }
 
 // getPartition returns the partition in which the key's first read starts, or nil if it needs none.
@@ -61,7 +63,11 @@ func (k *lookupKey) locateBlock() (start, end int) {
 		return 0, 0
 	}
 	index := run.findBlock(k.partitionIndex, page, k.position)
-	return k.getPartition().getBlockOffset(page, index), k.getPartition().getBlockOffset(page, index+1)
+	count := 1
+	if k.readsWholePosition {
+		count = run.countPositionBlocks(k.partitionIndex, page, k.position)
+	}
+	return k.getPartition().getBlockOffset(page, index), k.getPartition().getBlockOffset(page, index+count)
 }
 
 var lookupPool = sync.Pool{New: func() any { return &lookup{keys: make([]lookupKey, lookupBatchSize)} }}

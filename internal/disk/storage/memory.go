@@ -183,6 +183,8 @@ func (s *memoryStore) Verify(VerifyCursor, int64) (VerifyProgress, error) {
 
 func (s *memoryStore) Size() int64 { return s.size.Load() }
 
+func (s *memoryStore) GetReplacedSize() int64 { return 0 }
+
 func (s *memoryStore) Close() error { return nil }
 
 // memoryView is a sorted slice of cells.

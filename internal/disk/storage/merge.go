@@ -56,12 +56,23 @@ func (s *runStore) planMerge(class mergeClass) mergeJob {
 		}
 		s.warnOfDeferredMerge()
 	}
+	if len(merging) == 0 {
+		if inputs, groupingClass := s.planGrouping(); inputs != nil {
+			if class == groupingClass {
+				job.inputs, job.priority = inputs, len(inputs)
+			}
+			return job
+		}
+	}
 	if idle := splitIdleRuns(s.view.runs, merging); s.engine.tuning.findDueTier(idle, class, math.MaxInt64, s.mayMergeNow) != nil {
-		if job.inputs = s.engine.tuning.findDueTier(idle, class, s.engine.getMergeLimit(s.path), s.mayMergeNow); job.inputs == nil {
+		space := s.engine.getMergeSpace(s.path)
+		tier := s.engine.tuning.findDueTier(idle, class, space.maxOutputSize, s.mayMergeNow)
+		if inputs := space.limitInputs(tier); len(inputs) >= 2 {
+			job.inputs, job.priority = inputs, len(tier)
+		} else {
 			s.warnOfDeferredMerge()
 		}
 	}
-	job.priority = len(job.inputs)
 	if job.inputs == nil && class == majorMerge && s.mayHoldGarbage && len(merging) == 0 && len(s.view.runs) > 0 &&
 		s.mayMergeNow(s.view.runs) {
 		job.inputs, job.isOptional, job.priority = s.view.runs, true, 1

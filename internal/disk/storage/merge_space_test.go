@@ -146,3 +146,22 @@ func TestMergeLimitExcludesRunningMerges(t *testing.T) {
 	reservation.releaseBytes(20 << 30)
 	require.EqualValues(t, math.MaxInt64, engine.getMergeLimit("/"))
 }
+
+// Runs of one segment are freed only at the end of their merge, however many pieces that has.
+func TestMergeOfManySmallRunsFinishesOnADiskWithoutRoomForAll(t *testing.T) {
+	const fanIn = 40
+	disk := newLimitedDisk()
+	config := newSmallConfig(disk, true)
+	config.tuning.mergeFanIn, config.tuning.pieceSize, config.tuning.minTierSize = fanIn, 2000, 1<<20
+	store := openTestStore(t, NewEngine(config), "/store")
+	for version := range uint64(fanIn - 1) {
+		commitCells(t, store, nil, generateRows(300, 1+version))
+	}
+	freeBytes := disk.getUsedBytes() / 2
+	require.Greater(t, freeBytes, 2*(1+headroomPieceCount)*config.tuning.pieceSize)
+	disk.setFreeBytes(freeBytes)
+	commitCells(t, store, nil, generateRows(300, 100))
+	require.Empty(t, findInterruptedMerges(store.(*runStore).view.runs))
+	require.Less(t, countRuns(store), fanIn)
+	require.Greater(t, disk.capacity.Load()-disk.getUsedBytes(), freeBytes*3/4)
+}

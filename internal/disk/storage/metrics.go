@@ -15,11 +15,12 @@ var (
 	importBytes     = writtenBytes.WithLabelValues("import")
 
 	lookupReads = metrics.Server.NewCounterVec(prometheus.CounterOpts{
-		Name: "jorvik_storage_lookup_reads_total", Help: "File reads by lookups. Index reads are misses of the index page cache, and partition reads fill the block cache.",
+		Name: "jorvik_storage_lookup_reads_total", Help: "File reads by lookups. Index reads are misses of the index page cache, partition reads fill the block cache, and list reads are for one shopper's orders.",
 	}, []string{"kind"})
 	blockReads     = lookupReads.WithLabelValues("block")
 	indexReads     = lookupReads.WithLabelValues("index")
 	partitionReads = lookupReads.WithLabelValues("partition")
+	positionReads  = lookupReads.WithLabelValues("list")
 
 	runCount = metrics.Server.NewGauge(prometheus.GaugeOpts{
 		Name: "jorvik_storage_runs", Help: "Sorted runs in all open stores. They grow in number during a peak, and are merged afterwards.",

@@ -160,6 +160,14 @@ func (r *run) findBlock(partitionIndex int, page *indexPage, position keyspace.P
 	}))
 }
 
+// maxPositionBlocks holds a default page of a shopper's orders twice.
+const maxPositionBlocks = 8
+
+// countPositionBlocks returns the number of blocks from findBlock on that may hold position, up to maxPositionBlocks.
+func (r *run) countPositionBlocks(partitionIndex int, page *indexPage, position keyspace.Position) int {
+	return min(1+r.findBlock(partitionIndex, page, position+1)-r.findBlock(partitionIndex, page, position), maxPositionBlocks)
+}
+
 func (r *run) getRecord() runRecord {
 	record := runRecord{keys: r.keys}
 	for _, segment := range r.segments {

@@ -18,8 +18,8 @@ var errStoreClosed = errors.New("store is closed")
 // runStore is one open store. Its caller and the merge workers change it.
 type runStore struct {
 	segmentDirectory
-	owner Owner
-	size  atomic.Int64
+	owner              Owner
+	size, replacedSize atomic.Int64
 	// generation changes when running merges must be abandoned.
 	generation atomic.Uint64
 	index      *keyIndex
@@ -200,9 +200,12 @@ func (s *runStore) Restrict(keys keyspace.Range, state []byte) (View, error) {
 // finishChange starts the merges that a change made due, and returns a view for the caller.
 func (s *runStore) finishChange() View {
 	s.scheduleMerges()
+	s.replacedSize.Store(0)
 	s.view.Retain()
 	return s.view
 }
+
+func (s *runStore) GetReplacedSize() int64 { return s.replacedSize.Load() }
 
 // installRuns durably replaces the store's contents, and takes ownership of the
 // new segments in runs.
@@ -229,6 +232,7 @@ func (s *runStore) removeUnlistedSegments(runs, listed []*run) {
 	}
 	for segment := range iterateSegments(runs) {
 		if !isListed[segment.number] {
+			s.replacedSize.Add(segment.size)
 			s.engine.reclaimer.removeFile(s.getSegmentPath(segment.number))
 		}
 	}
@@ -248,6 +252,12 @@ func (s *runStore) replaceView(state []byte, runs []*run) {
 }
 
 func (s *runStore) Load() ([]byte, View, error) {
+	s.replacedSize.Store(0) // A merge that ends before the next line only causes one more Load.
+	return s.retainView()
+}
+
+// retainView is Load for a reader that does not replace the caller's view.
+func (s *runStore) retainView() ([]byte, View, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.err != nil {
@@ -278,7 +288,7 @@ func (s *runStore) Clone(directory string, owner Owner, keys keyspace.Range, sta
 }
 
 func (s *runStore) Export() (io.ReadCloser, error) {
-	state, view, err := s.Load()
+	state, view, err := s.retainView()
 	if err != nil {
 		return nil, err
 	}

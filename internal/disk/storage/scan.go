@@ -12,11 +12,29 @@ import (
 // visit returns false. A cell that several runs hold is visited once. The
 // blocks in which filter selects no cell may be left out.
 func scanRuns(runs []*run, start []byte, filter timeFilter, visit func(Cell) bool) error {
-	heap, err := openCursors(runs, start, filter)
+	heap, err := openCursors(runs, start, filter, false)
 	if err != nil {
 		return err
 	}
-	for len(heap) > 0 {
+	return heap.visitCells(visit)
+}
+
+// scanPosition is scanRuns for a visit that ends at the next position. One read of a run covers a typical page.
+func scanPosition(runs []*run, start []byte, visit func(Cell) bool) error {
+	heap, err := openCursors(runs, start, timeFilter{}, true)
+	if err != nil {
+		return err
+	}
+	cursors := slices.Clone(heap)
+	err = heap.visitCells(visit)
+	for _, each := range cursors {
+		positionReads.Add(float64(each.readCount))
+	}
+	return err
+}
+
+func (h cursorHeap) visitCells(visit func(Cell) bool) error {
+	for heap := h; len(heap) > 0; {
 		top := heap[0]
 		if !heap.isTopDuplicated() && !visit(top.cell) {
 			return nil
@@ -36,14 +54,14 @@ func scanRuns(runs []*run, start []byte, filter timeFilter, visit func(Cell) boo
 type cursorHeap []*cursor
 
 // openCursors reads the first block of each run, and requests the rest together once one has needed the disk.
-func openCursors(runs []*run, start []byte, filter timeFilter) (cursorHeap, error) {
+func openCursors(runs []*run, start []byte, filter timeFilter, isOnePosition bool) (cursorHeap, error) {
 	heap, isPrefetched := make(cursorHeap, 0, len(runs)), filter.minTime > 0
 	for index, run := range runs {
 		if run.timeBounds[filter.field] < filter.minTime {
 			continue
 		}
 		key := run.clampStart(start)
-		position, next, startTime := keyspace.GetPosition(key), &cursor{filter: filter}, time.Now()
+		position, next, startTime := keyspace.GetPosition(key), &cursor{filter: filter, readsWholePosition: isOnePosition}, time.Now()
 		if next.seekKey(run, run.findPartition(key, position), key, position) {
 			heap = append(heap, next)
 		} else if next.err != nil {
@@ -51,7 +69,7 @@ func openCursors(runs []*run, start []byte, filter timeFilter) (cursorHeap, erro
 		}
 		if !isPrefetched && time.Since(startTime) > slowReadTime {
 			isPrefetched = true
-			prefetchStarts(runs[index+1:], start)
+			prefetchStarts(runs[index+1:], start, isOnePosition)
 		}
 	}
 	for index := len(heap)/2 - 1; index >= 0; index-- {
@@ -68,11 +86,14 @@ func (r *run) clampStart(start []byte) []byte {
 	return append(slices.Clip(start), make([]byte, max(keyspace.PrefixSize-len(start), 0))...)
 }
 
-func prefetchStarts(runs []*run, start []byte) {
+func prefetchStarts(runs []*run, start []byte, isOnePosition bool) {
 	for _, run := range runs {
 		key := run.clampStart(start)
 		position := keyspace.GetPosition(key)
-		prefetchBlocks([]lookupKey{{position: position, candidates: []candidate{{run: run}}, partitionIndex: run.findPartition(key, position)}})
+		prefetchBlocks([]lookupKey{{
+			position: position, candidates: []candidate{{run: run}}, partitionIndex: run.findPartition(key, position),
+			readsWholePosition: isOnePosition,
+		}})
 	}
 }
 

@@ -34,7 +34,7 @@ func (s *runStore) ExportSegments(progress []byte) (io.ReadCloser, error) {
 	if err != nil {
 		return nil, err
 	}
-	state, view, err := s.Load()
+	state, view, err := s.retainView()
 	if err != nil {
 		return nil, err
 	}

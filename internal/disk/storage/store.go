@@ -41,7 +41,7 @@ type Checkpoint struct {
 }
 
 // Store is one replica's directory. Its methods block on the disk, so they
-// belong in background work; the caller runs one at a time, except Size.
+// belong in background work; the caller runs one at a time, except Size and GetReplacedSize.
 type Store interface {
 	// Commit makes checkpoint durable atomically and returns a view that holds it.
 	// After a background merge has met ErrCorrupt or ErrUnreadable, it returns that
@@ -71,6 +71,9 @@ type Store interface {
 	Verify(cursor VerifyCursor, byteLimit int64) (VerifyProgress, error)
 	// Size estimates the bytes on disk within the store's range, without blocking.
 	Size() int64
+	// GetReplacedSize returns the bytes of the files that merges have replaced since the latest view was
+	// returned. They stay on disk while that view is in use, and the result of Load has none. It does not block.
+	GetReplacedSize() int64
 	// Close releases the store once its last view is released.
 	Close() error
 }

@@ -62,7 +62,11 @@ func (v *runView) Release() {
 }
 
 func (v *runView) Scan(start, end []byte, visit func(Cell) bool) error {
-	return scanRuns(v.selectRuns(start, end), start, timeFilter{}, func(cell Cell) bool { return bytes.Compare(cell.Key, end) < 0 && visit(cell) })
+	visitUntilEnd := func(cell Cell) bool { return bytes.Compare(cell.Key, end) < 0 && visit(cell) }
+	if isOnePosition(start, end) {
+		return scanPosition(v.selectRuns(start, end), start, visitUntilEnd)
+	}
+	return scanRuns(v.runs, start, timeFilter{}, visitUntilEnd)
 }
 
 func (v *runView) ScanAfter(start, end []byte, field TimeField, afterTime uint64, visit func(Cell) bool) error {

@@ -103,18 +103,23 @@ func (v *runView) getCanonicalSource(source sourceClass) sourceClass {
 
 // selectRuns returns the runs that may hold a key in [start, end). It leaves some out only if those keys have one position.
 func (v *runView) selectRuns(start, end []byte) []*run {
-	if len(start) < keyspace.PrefixSize || len(end) < keyspace.PrefixSize {
+	if !isOnePosition(start, end) {
 		return v.runs
 	}
 	position := keyspace.GetPosition(start)
-	if endPosition := keyspace.GetPosition(end); endPosition != position && (endPosition != position+1 || len(end) > keyspace.PrefixSize) {
-		return v.runs
-	}
 	var runs []*run
 	for _, next := range v.findCandidates(nil, position, getIdentity(position, 0), fingerprintBits) {
 		runs = append(runs, next.run)
 	}
 	return runs
+}
+
+func isOnePosition(start, end []byte) bool {
+	if len(start) < keyspace.PrefixSize || len(end) < keyspace.PrefixSize {
+		return false
+	}
+	position, endPosition := keyspace.GetPosition(start), keyspace.GetPosition(end)
+	return endPosition == position || endPosition == position+1 && len(end) == keyspace.PrefixSize
 }
 
 func (v *runView) attachIndex(index *keyIndex, nextSource sourceID) {

@@ -144,10 +144,16 @@ func (s *State) BeginCheckpoint(index uint64, id CheckpointID) storage.Checkpoin
 
 // FinishCheckpoint replaces the frozen buffer with a view that includes it.
 func (s *State) FinishCheckpoint(view storage.View) {
-	s.view.Release()
-	s.frozen, s.view = newWriteBuffer(0), view
+	s.ReplaceView(view)
+	s.frozen = newWriteBuffer(0)
 	s.finishedCheckpointCount++
 	s.locks.dropSparePages()
+}
+
+// ReplaceView takes a view of the same checkpoint, after merges.
+func (s *State) ReplaceView(view storage.View) {
+	s.view.Release()
+	s.view = view
 }
 
 // Close releases the state's view and its resident rows.

@@ -88,6 +88,28 @@ func (r *replica) writeCheckpoint(done func()) {
 	})
 }
 
+// refreshView runs within an operation. It frees the files that merges have replaced, and lets reads use the merged runs.
+func (r *replica) refreshView(done func()) {
+	if r.node == nil {
+		done()
+		return
+	}
+	var view storage.View
+	r.runInBackground(func() (err error) {
+		_, view, err = r.store.Load()
+		return err
+	}, func(err error) {
+		defer done()
+		if err != nil {
+			r.handleStoreFailure(fmt.Errorf("loading the merged runs: %w", err))
+			return
+		}
+		r.machine.ReplaceView(view)
+		r.storeSize = r.store.Size()
+		r.publishState()
+	})
+}
+
 // truncateLog discards the entries that the checkpoint covers and no member
 // needs. Through pinnedIndex it also discards those that a member needs, unless
 // a live follower is catching up from a log of moderate size.

@@ -24,7 +24,7 @@ const overdueUrgency = 1.5
 
 // checkpointSchedule is the host loop's state for one replica.
 type checkpointSchedule struct {
-	isRunning bool
+	isRunning, isRefreshing bool
 	// threshold is drawn anew for every checkpoint, so that replicas that fill at
 	// the same rate do not stay in step.
 	threshold int
@@ -61,6 +61,9 @@ func (h *Host) scheduleCheckpoints() {
 		r.log.SetNeededAfter(min(state.appliedIndex, r.retainedIndex.Load()))
 		if state.isApplyPaused {
 			r.loop.Post(r.scheduleFlush)
+		}
+		if state.store != nil && !r.schedule.isRefreshing && state.store.GetReplacedSize() > 0 {
+			h.startViewRefresh(r)
 		}
 		if r.schedule.isRunning {
 			runningCount++
@@ -112,6 +115,18 @@ func (h *Host) computeUrgency(r *replica, state publishedState, pinnedIndex uint
 		return max(urgency, 1)
 	}
 	return urgency
+}
+
+func (h *Host) startViewRefresh(r *replica) {
+	r.schedule.isRefreshing = true
+	r.loop.Post(func() {
+		r.operations.enqueue(func(finish func()) {
+			r.refreshView(func() {
+				h.loop.Post(func() { r.schedule.isRefreshing = false })
+				finish()
+			})
+		})
+	})
 }
 
 func (h *Host) startCheckpoint(r *replica) {

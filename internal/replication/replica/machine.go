@@ -20,6 +20,8 @@ type StateMachine interface {
 	BeginCheckpoint(index uint64) storage.Checkpoint
 	// FinishCheckpoint hands over a view that includes the frozen cells.
 	FinishCheckpoint(view storage.View)
+	// ReplaceView hands over a view of the last checkpoint in which runs have merged. No checkpoint is in progress.
+	ReplaceView(view storage.View)
 	// IsWarming is true while the machine loads its caches, after it has opened.
 	// Meanwhile the replica leads only if no other does.
 	IsWarming() bool

@@ -103,6 +103,11 @@ func (m *listMachine) FinishCheckpoint(view storage.View) {
 	view.Release()
 }
 
+func (m *listMachine) ReplaceView(view storage.View) {
+	m.check(!m.isCheckpointing && !m.isClosed, "ReplaceView during a checkpoint or after Close")
+	view.Release()
+}
+
 func (m *listMachine) StartLeading() {
 	m.check(!m.isLeading && !m.isClosed, "StartLeading twice or after Close")
 	m.isLeading, m.proposed = true, nil

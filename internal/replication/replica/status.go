@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/disk/storage"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
@@ -95,6 +96,8 @@ type publishedState struct {
 	proposalCount, proposalBytes                     uint64
 	bufferedBytes                                    int
 	storeSize                                        int64
+	// store is nil unless isRunning. Only its methods that do not block may be called.
+	store storage.Store
 }
 
 func (s *publishedState) isCorrupt() bool { return s.phase.isUnusable() && s.phase != phaseExcluded }
@@ -137,6 +140,9 @@ func (r *replica) publishState() {
 		term: r.term, commitIndex: r.commitIndex, appliedIndex: r.applied.Index, checkpointIndex: r.checkpoint.index,
 		proposalCount: r.proposalCount, proposalBytes: r.proposalBytes, periodicEntryCount: r.periodicEntryCount,
 		bufferedBytes: r.bufferedBytes, storeSize: r.storeSize, damage: r.damage,
+	}
+	if r.node != nil {
+		r.published.store = r.store
 	}
 	r.publishedFollowers = r.publishedFollowers[:0]
 	if r.leadership != nil {

@@ -123,6 +123,7 @@ func Run(ctx context.Context, config Config) error {
 		},
 		// Every placement asks whether its order ID is new, so that index is evicted last.
 		EvictionOrder: []keyspace.Table{schema.TableCoupon, schema.TableShopper},
+		GroupedTable:  schema.TableShopper,
 	})
 
 	running, err := node.Open(node.Config{
