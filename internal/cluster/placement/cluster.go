@@ -27,10 +27,6 @@ const (
 	// alone. That many carry millions of orders a second, and more would only shrink
 	// the batches (journal/scale.md). Splits by size go beyond it.
 	maxShardsForNodeCount = 96
-	// In a large cluster a node leads a shard of two of the four busy tables, or of
-	// one. Each shard that it leads costs a packet to every gateway per round.
-	maxHalvingCount     = 2
-	minHalvedShardCount = 22
 )
 
 // TableSpec says how finely a table is split.
@@ -42,10 +38,9 @@ type TableSpec struct {
 
 func (t TableSpec) getShardCount(nodeCount int) int {
 	count := max(int(math.Round(t.ShardsPerNode*float64(nodeCount))), 1)
-	for range maxHalvingCount {
-		if count/2 >= minHalvedShardCount {
-			count /= 2
-		}
+	if count >= minGatheringNodeCount {
+		// Each copyset gets one shard of every busy table, and so an equal share of the data and of the load.
+		count /= ReplicationFactor
 	}
 	return min(count, maxShardsForNodeCount)
 }

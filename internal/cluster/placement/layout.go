@@ -47,6 +47,11 @@ func NewLayout(nodes []Node, tables []TableSpec) []keyspace.Descriptor {
 		for i := range shardCount {
 			// The offset per table interleaves tables that have fewer shards than nodes.
 			leaderIndex := (i*len(alike) + slices.Index(alike, spec)) * len(nodes) / (shardCount * len(alike))
+			if len(nodes) >= minGatheringNodeCount {
+				// Leaders gather where most start, so successive copysets start in different zones.
+				copysetStart := leaderIndex - leaderIndex%ReplicationFactor
+				leaderIndex = min(copysetStart+copysetStart/ReplicationFactor%ReplicationFactor, len(nodes)-1)
+			}
 			id := keyspace.MetaShardID + keyspace.ShardID(len(cluster.Shards))
 			descriptor := newDescriptor(id, keyspace.Range{Start: getBoundary(i), End: getBoundary(i + 1)}, getCopyset(cluster.Nodes, leaderIndex))
 			cluster.Shards = append(cluster.Shards, Shard{Descriptor: descriptor, Leader: descriptor.Replicas[0].Address})

@@ -31,9 +31,26 @@ func TestLargeLayoutLeadsOnAThirdOfItsNodesInEveryZone(t *testing.T) {
 	}
 }
 
+// A node with one more shard of a large table than the mean would fill its disk first.
+func TestLargeLayoutGivesEachNodeAnEqualShareOfEachBusyTable(t *testing.T) {
+	for _, nodeCount := range []int{minGatheringNodeCount, 90, 102, 108} {
+		cluster := newCluster(nodeCount, 1)
+		for _, spec := range cluster.Tables {
+			if spec.ShardsPerNode < 1 {
+				continue
+			}
+			for _, node := range newPlanner(*cluster).nodes {
+				keys := spec.Table.Range()
+				expected := float64(keys.End-keys.Start) * ReplicationFactor / float64(nodeCount)
+				require.InEpsilon(t, expected, node.replicas.widths[spec.Table], 0.01, "%d nodes", nodeCount)
+			}
+		}
+	}
+}
+
 func TestGatheredLeadersStayWhereADegradedNodeHasSentThem(t *testing.T) {
 	cluster := newCluster(90, 3)
-	degradedIndex := slices.Index(countByNode(cluster, isLeader)[3:], 3) + 3
+	degradedIndex := slices.Index(countByNode(cluster, isLeader)[3:], 4) + 3
 	degraded, movedCount := &cluster.Nodes[degradedIndex], 0
 	for i := range cluster.Shards {
 		if shard := &cluster.Shards[i]; shard.Leader == degraded.Address {
