@@ -41,6 +41,8 @@ http:
       get: /v1/orders:watch
     - selector: jorvik.v1.OrderService.ListHolds
       get: /v1/holds
+    - selector: jorvik.v1.OrderService.ListLedgerEntries
+      get: /v1/ledger
     - selector: jorvik.v1.CatalogService.CreateItems
       post: /v1/items
       body: "*"
@@ -49,6 +51,12 @@ http:
       body: "*"
     - selector: jorvik.v1.CatalogService.CreateCoupons
       post: /v1/coupons
+      body: "*"
+    - selector: jorvik.v1.CatalogService.RevokeCoupons
+      post: /v1/coupons:revoke
+      body: "*"
+    - selector: jorvik.v1.CatalogService.SetAccountsBlocked
+      post: /v1/accounts:setBlocked
       body: "*"
     - selector: jorvik.v1.CatalogService.WatchItems
       get: /v1/items:watch

@@ -33,3 +33,5 @@ openapiOptions:
       option: {jsonSchema: {required: [request_id, item_ids]}}
     - message: jorvik.v1.AdjustBalanceRequest
       option: {jsonSchema: {required: [request_id, shopper_id, delta]}}
+    - message: jorvik.v1.SetAccountsBlockedRequest
+      option: {jsonSchema: {required: [request_id, shopper_ids, blocked]}}

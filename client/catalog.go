@@ -30,8 +30,21 @@ func (c *Client) CreateCoupons(ctx context.Context, couponCodes []string) (exist
 	return response.GetExistingCouponCodes(), err
 }
 
+// RevokeCoupons permanently stops the unredeemed coupons among up to 10,000, atomically per coupon.
+// The response lists the others. A repeat gives the same response.
+func (c *Client) RevokeCoupons(ctx context.Context, couponCodes []string) (*jorvikv1.RevokeCouponsResponse, error) {
+	return c.catalogService.RevokeCoupons(ctx, &jorvikv1.RevokeCouponsRequest{CouponCodes: couponCodes}, writeCall{})
+}
+
+// SetAccountsBlocked blocks or unblocks the placements of up to 10,000 shoppers, atomically and once per request ID.
+// An absent account gives codes.NotFound, which is final for that request ID.
+func (c *Client) SetAccountsBlocked(ctx context.Context, request *jorvikv1.SetAccountsBlockedRequest) (commitTS uint64, err error) {
+	response, err := c.catalogService.SetAccountsBlocked(ctx, request, writeCall{})
+	return response.GetCommitTs(), err
+}
+
 // AdjustStock adds a delta to an item's stock, once per request ID. A result below zero gives
-// codes.FailedPrecondition, which is final for that request ID.
+// codes.FailedPrecondition, which is final for that request ID, unless request allows a shortfall.
 func (c *Client) AdjustStock(ctx context.Context, request *jorvikv1.AdjustStockRequest) (commitTS uint64, err error) {
 	response, err := c.catalogService.AdjustStock(ctx, request, writeCall{})
 	return response.GetCommitTs(), err

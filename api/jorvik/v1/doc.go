@@ -13,6 +13,8 @@ var OpenAPI string
 const (
 	// MaxIdentifierSize is the longest identifier, in bytes.
 	MaxIdentifierSize = 128
+	// MaxReasonSize is the longest reason of a ledger entry, in bytes.
+	MaxReasonSize = 256
 	// MaxLineCount is the most lines of one order.
 	MaxLineCount = 100
 	// MaxMetadataSize is the most bytes of the keys and values of one order's metadata.

@@ -93,22 +93,26 @@ const (
 	RejectReason_REJECT_REASON_NOT_ON_SALE        RejectReason = 8 // The item is paused, or outside its window.
 	// Fewer than the requested units were free, and others were locked by unsettled transactions. Those may
 	// return, so an order with a new order_id may succeed.
-	RejectReason_REJECT_REASON_STOCK_RESERVED RejectReason = 9
+	RejectReason_REJECT_REASON_STOCK_RESERVED  RejectReason = 9
+	RejectReason_REJECT_REASON_COUPON_REVOKED  RejectReason = 10
+	RejectReason_REJECT_REASON_ACCOUNT_BLOCKED RejectReason = 11
 )
 
 // Enum value maps for RejectReason.
 var (
 	RejectReason_name = map[int32]string{
-		0: "REJECT_REASON_UNSPECIFIED",
-		1: "REJECT_REASON_SOLD_OUT",
-		2: "REJECT_REASON_COUPON_REDEEMED",
-		3: "REJECT_REASON_INSUFFICIENT_FUNDS",
-		4: "REJECT_REASON_LIMIT_EXCEEDED",
-		5: "REJECT_REASON_ITEM_NOT_FOUND",
-		6: "REJECT_REASON_COUPON_NOT_FOUND",
-		7: "REJECT_REASON_ACCOUNT_NOT_FOUND",
-		8: "REJECT_REASON_NOT_ON_SALE",
-		9: "REJECT_REASON_STOCK_RESERVED",
+		0:  "REJECT_REASON_UNSPECIFIED",
+		1:  "REJECT_REASON_SOLD_OUT",
+		2:  "REJECT_REASON_COUPON_REDEEMED",
+		3:  "REJECT_REASON_INSUFFICIENT_FUNDS",
+		4:  "REJECT_REASON_LIMIT_EXCEEDED",
+		5:  "REJECT_REASON_ITEM_NOT_FOUND",
+		6:  "REJECT_REASON_COUPON_NOT_FOUND",
+		7:  "REJECT_REASON_ACCOUNT_NOT_FOUND",
+		8:  "REJECT_REASON_NOT_ON_SALE",
+		9:  "REJECT_REASON_STOCK_RESERVED",
+		10: "REJECT_REASON_COUPON_REVOKED",
+		11: "REJECT_REASON_ACCOUNT_BLOCKED",
 	}
 	RejectReason_value = map[string]int32{
 		"REJECT_REASON_UNSPECIFIED":        0,
@@ -121,6 +125,8 @@ var (
 		"REJECT_REASON_ACCOUNT_NOT_FOUND":  7,
 		"REJECT_REASON_NOT_ON_SALE":        8,
 		"REJECT_REASON_STOCK_RESERVED":     9,
+		"REJECT_REASON_COUPON_REVOKED":     10,
+		"REJECT_REASON_ACCOUNT_BLOCKED":    11,
 	}
 )
 
@@ -204,6 +210,67 @@ func (x OrderState) Number() protoreflect.EnumNumber {
 // Deprecated: Use OrderState.Descriptor instead.
 func (OrderState) EnumDescriptor() ([]byte, []int) {
 	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{2}
+}
+
+type LedgerEntryKind int32
+
+const (
+	LedgerEntryKind_LEDGER_ENTRY_KIND_UNSPECIFIED        LedgerEntryKind = 0
+	LedgerEntryKind_LEDGER_ENTRY_KIND_STOCK_ADJUSTMENT   LedgerEntryKind = 1
+	LedgerEntryKind_LEDGER_ENTRY_KIND_BALANCE_ADJUSTMENT LedgerEntryKind = 2
+	LedgerEntryKind_LEDGER_ENTRY_KIND_REFUND             LedgerEntryKind = 3
+	LedgerEntryKind_LEDGER_ENTRY_KIND_RELEASE            LedgerEntryKind = 4
+	LedgerEntryKind_LEDGER_ENTRY_KIND_BLOCK              LedgerEntryKind = 5 // One for each shopper of a SetAccountsBlocked.
+	LedgerEntryKind_LEDGER_ENTRY_KIND_AVAILABILITY       LedgerEntryKind = 6 // One for each item of a SetAvailability.
+)
+
+// Enum value maps for LedgerEntryKind.
+var (
+	LedgerEntryKind_name = map[int32]string{
+		0: "LEDGER_ENTRY_KIND_UNSPECIFIED",
+		1: "LEDGER_ENTRY_KIND_STOCK_ADJUSTMENT",
+		2: "LEDGER_ENTRY_KIND_BALANCE_ADJUSTMENT",
+		3: "LEDGER_ENTRY_KIND_REFUND",
+		4: "LEDGER_ENTRY_KIND_RELEASE",
+		5: "LEDGER_ENTRY_KIND_BLOCK",
+		6: "LEDGER_ENTRY_KIND_AVAILABILITY",
+	}
+	LedgerEntryKind_value = map[string]int32{
+		"LEDGER_ENTRY_KIND_UNSPECIFIED":        0,
+		"LEDGER_ENTRY_KIND_STOCK_ADJUSTMENT":   1,
+		"LEDGER_ENTRY_KIND_BALANCE_ADJUSTMENT": 2,
+		"LEDGER_ENTRY_KIND_REFUND":             3,
+		"LEDGER_ENTRY_KIND_RELEASE":            4,
+		"LEDGER_ENTRY_KIND_BLOCK":              5,
+		"LEDGER_ENTRY_KIND_AVAILABILITY":       6,
+	}
+)
+
+func (x LedgerEntryKind) Enum() *LedgerEntryKind {
+	p := new(LedgerEntryKind)
+	*p = x
+	return p
+}
+
+func (x LedgerEntryKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (LedgerEntryKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_jorvik_v1_order_store_proto_enumTypes[3].Descriptor()
+}
+
+func (LedgerEntryKind) Type() protoreflect.EnumType {
+	return &file_jorvik_v1_order_store_proto_enumTypes[3]
+}
+
+func (x LedgerEntryKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use LedgerEntryKind.Descriptor instead.
+func (LedgerEntryKind) EnumDescriptor() ([]byte, []int) {
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{3}
 }
 
 type OrderLine struct {
@@ -1201,6 +1268,9 @@ type Item struct {
 	OpensAt       *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=opens_at,json=opensAt,proto3" json:"opens_at,omitempty"`                    // Output only: see SetAvailability.
 	ClosesAt      *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=closes_at,json=closesAt,proto3" json:"closes_at,omitempty"`                 // Output only.
 	Paused        bool                   `protobuf:"varint,6,opt,name=paused,proto3" json:"paused,omitempty"`                                    // Output only.
+	// Output only: the units by which held and captured orders exceed total_supplied. Units that
+	// return or arrive cover it first, and stock is 0 until they have.
+	Shortfall     int64 `protobuf:"varint,7,opt,name=shortfall,proto3" json:"shortfall,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1277,11 +1347,19 @@ func (x *Item) GetPaused() bool {
 	return false
 }
 
+func (x *Item) GetShortfall() int64 {
+	if x != nil {
+		return x.Shortfall
+	}
+	return 0
+}
+
 type Account struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ShopperId     string                 `protobuf:"bytes,1,opt,name=shopper_id,json=shopperId,proto3" json:"shopper_id,omitempty"`
 	Balance       int64                  `protobuf:"varint,2,opt,name=balance,proto3" json:"balance,omitempty"`                            // Funds that are neither held nor captured. Required in JSON.
 	TotalFunded   int64                  `protobuf:"varint,3,opt,name=total_funded,json=totalFunded,proto3" json:"total_funded,omitempty"` // Output only: starting balance plus adjustments.
+	Blocked       bool                   `protobuf:"varint,4,opt,name=blocked,proto3" json:"blocked,omitempty"`                            // Output only: see SetAccountsBlocked.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1337,10 +1415,18 @@ func (x *Account) GetTotalFunded() int64 {
 	return 0
 }
 
+func (x *Account) GetBlocked() bool {
+	if x != nil {
+		return x.Blocked
+	}
+	return false
+}
+
 type Coupon struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	CouponCode        string                 `protobuf:"bytes,1,opt,name=coupon_code,json=couponCode,proto3" json:"coupon_code,omitempty"`
 	RedeemedByOrderId string                 `protobuf:"bytes,2,opt,name=redeemed_by_order_id,json=redeemedByOrderId,proto3" json:"redeemed_by_order_id,omitempty"` // Empty until redeemed.
+	Revoked           bool                   `protobuf:"varint,3,opt,name=revoked,proto3" json:"revoked,omitempty"`                                                 // A revoked coupon was never redeemed, and never will be.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1387,6 +1473,13 @@ func (x *Coupon) GetRedeemedByOrderId() string {
 		return x.RedeemedByOrderId
 	}
 	return ""
+}
+
+func (x *Coupon) GetRevoked() bool {
+	if x != nil {
+		return x.Revoked
+	}
+	return false
 }
 
 type HoldKey struct {
@@ -1647,6 +1740,7 @@ type RefundOrderRequest struct {
 	OrderId       string                 `protobuf:"bytes,2,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
 	Amount        int64                  `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`                                   // Returns to the balance.
 	ReturnedLines []*ReturnedLine        `protobuf:"bytes,4,rep,name=returned_lines,json=returnedLines,proto3" json:"returned_lines,omitempty"` // Return to stock and to the purchase allowance.
+	Reason        string                 `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`                                    // Optional, for the ledger. One line of up to 256 bytes, which is not part of the contents.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1707,6 +1801,13 @@ func (x *RefundOrderRequest) GetReturnedLines() []*ReturnedLine {
 		return x.ReturnedLines
 	}
 	return nil
+}
+
+func (x *RefundOrderRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
 }
 
 type RefundOrderResponse struct {
@@ -3788,18 +3889,230 @@ func (x *CreateCouponsResponse) GetExistingCouponCodes() []string {
 	return nil
 }
 
-type AdjustStockRequest struct {
+type RevokeCouponsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	ItemId        string                 `protobuf:"bytes,2,opt,name=item_id,json=itemId,proto3" json:"item_id,omitempty"`
-	Delta         int64                  `protobuf:"varint,3,opt,name=delta,proto3" json:"delta,omitempty"` // Required in JSON.
+	CouponCodes   []string               `protobuf:"bytes,1,rep,name=coupon_codes,json=couponCodes,proto3" json:"coupon_codes,omitempty"` // Up to 10,000.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *RevokeCouponsRequest) Reset() {
+	*x = RevokeCouponsRequest{}
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[58]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeCouponsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeCouponsRequest) ProtoMessage() {}
+
+func (x *RevokeCouponsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[58]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeCouponsRequest.ProtoReflect.Descriptor instead.
+func (*RevokeCouponsRequest) Descriptor() ([]byte, []int) {
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{58}
+}
+
+func (x *RevokeCouponsRequest) GetCouponCodes() []string {
+	if x != nil {
+		return x.CouponCodes
+	}
+	return nil
+}
+
+// Every other coupon of the request is revoked. Both lists are in the order of the request, without duplicates.
+type RevokeCouponsResponse struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	AlreadyRedeemed []string               `protobuf:"bytes,1,rep,name=already_redeemed,json=alreadyRedeemed,proto3" json:"already_redeemed,omitempty"`
+	NotFound        []string               `protobuf:"bytes,2,rep,name=not_found,json=notFound,proto3" json:"not_found,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *RevokeCouponsResponse) Reset() {
+	*x = RevokeCouponsResponse{}
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[59]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeCouponsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeCouponsResponse) ProtoMessage() {}
+
+func (x *RevokeCouponsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[59]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeCouponsResponse.ProtoReflect.Descriptor instead.
+func (*RevokeCouponsResponse) Descriptor() ([]byte, []int) {
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{59}
+}
+
+func (x *RevokeCouponsResponse) GetAlreadyRedeemed() []string {
+	if x != nil {
+		return x.AlreadyRedeemed
+	}
+	return nil
+}
+
+func (x *RevokeCouponsResponse) GetNotFound() []string {
+	if x != nil {
+		return x.NotFound
+	}
+	return nil
+}
+
+type SetAccountsBlockedRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`    // Shares its namespace with the Adjust calls.
+	ShopperIds    []string               `protobuf:"bytes,2,rep,name=shopper_ids,json=shopperIds,proto3" json:"shopper_ids,omitempty"` // 1 to 10,000.
+	Blocked       bool                   `protobuf:"varint,3,opt,name=blocked,proto3" json:"blocked,omitempty"`                        // Required in JSON.
+	Reason        string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`                           // Optional, for the ledger. One line of up to 256 bytes, which is not part of the contents.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetAccountsBlockedRequest) Reset() {
+	*x = SetAccountsBlockedRequest{}
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[60]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetAccountsBlockedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetAccountsBlockedRequest) ProtoMessage() {}
+
+func (x *SetAccountsBlockedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[60]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetAccountsBlockedRequest.ProtoReflect.Descriptor instead.
+func (*SetAccountsBlockedRequest) Descriptor() ([]byte, []int) {
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{60}
+}
+
+func (x *SetAccountsBlockedRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *SetAccountsBlockedRequest) GetShopperIds() []string {
+	if x != nil {
+		return x.ShopperIds
+	}
+	return nil
+}
+
+func (x *SetAccountsBlockedRequest) GetBlocked() bool {
+	if x != nil {
+		return x.Blocked
+	}
+	return false
+}
+
+func (x *SetAccountsBlockedRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+type SetAccountsBlockedResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CommitTs      uint64                 `protobuf:"varint,1,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetAccountsBlockedResponse) Reset() {
+	*x = SetAccountsBlockedResponse{}
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[61]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetAccountsBlockedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetAccountsBlockedResponse) ProtoMessage() {}
+
+func (x *SetAccountsBlockedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[61]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetAccountsBlockedResponse.ProtoReflect.Descriptor instead.
+func (*SetAccountsBlockedResponse) Descriptor() ([]byte, []int) {
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{61}
+}
+
+func (x *SetAccountsBlockedResponse) GetCommitTs() uint64 {
+	if x != nil {
+		return x.CommitTs
+	}
+	return 0
+}
+
+type AdjustStockRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	ItemId    string                 `protobuf:"bytes,2,opt,name=item_id,json=itemId,proto3" json:"item_id,omitempty"`
+	Delta     int64                  `protobuf:"varint,3,opt,name=delta,proto3" json:"delta,omitempty"` // Required in JSON.
+	// Lets a reduction exceed stock, up to total_supplied. The excess becomes the item's shortfall.
+	AllowShortfall bool   `protobuf:"varint,4,opt,name=allow_shortfall,json=allowShortfall,proto3" json:"allow_shortfall,omitempty"`
+	Reason         string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"` // Optional, for the ledger. One line of up to 256 bytes, which is not part of the contents.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
 func (x *AdjustStockRequest) Reset() {
 	*x = AdjustStockRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[58]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3811,7 +4124,7 @@ func (x *AdjustStockRequest) String() string {
 func (*AdjustStockRequest) ProtoMessage() {}
 
 func (x *AdjustStockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[58]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3824,7 +4137,7 @@ func (x *AdjustStockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustStockRequest.ProtoReflect.Descriptor instead.
 func (*AdjustStockRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{58}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *AdjustStockRequest) GetRequestId() string {
@@ -3848,6 +4161,20 @@ func (x *AdjustStockRequest) GetDelta() int64 {
 	return 0
 }
 
+func (x *AdjustStockRequest) GetAllowShortfall() bool {
+	if x != nil {
+		return x.AllowShortfall
+	}
+	return false
+}
+
+func (x *AdjustStockRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 type AdjustStockResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CommitTs      uint64                 `protobuf:"varint,1,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
@@ -3857,7 +4184,7 @@ type AdjustStockResponse struct {
 
 func (x *AdjustStockResponse) Reset() {
 	*x = AdjustStockResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[59]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3869,7 +4196,7 @@ func (x *AdjustStockResponse) String() string {
 func (*AdjustStockResponse) ProtoMessage() {}
 
 func (x *AdjustStockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[59]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3882,7 +4209,7 @@ func (x *AdjustStockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustStockResponse.ProtoReflect.Descriptor instead.
 func (*AdjustStockResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{59}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *AdjustStockResponse) GetCommitTs() uint64 {
@@ -3892,7 +4219,7 @@ func (x *AdjustStockResponse) GetCommitTs() uint64 {
 	return 0
 }
 
-// A request that sets none of the last five fields gives INVALID_ARGUMENT.
+// A request that sets none of the fields 3 to 7 gives INVALID_ARGUMENT.
 type SetAvailabilityRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`                // Shares its namespace with the Adjust calls.
@@ -3902,13 +4229,14 @@ type SetAvailabilityRequest struct {
 	Paused        *bool                  `protobuf:"varint,5,opt,name=paused,proto3,oneof" json:"paused,omitempty"`                                // Absent: unchanged.
 	ClearOpensAt  bool                   `protobuf:"varint,6,opt,name=clear_opens_at,json=clearOpensAt,proto3" json:"clear_opens_at,omitempty"`    // Removes opens_at, so that the item is on sale at once.
 	ClearClosesAt bool                   `protobuf:"varint,7,opt,name=clear_closes_at,json=clearClosesAt,proto3" json:"clear_closes_at,omitempty"` // Removes closes_at, so that the sale has no end.
+	Reason        string                 `protobuf:"bytes,8,opt,name=reason,proto3" json:"reason,omitempty"`                                       // Optional, for the ledger. One line of up to 256 bytes, which is not part of the contents.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetAvailabilityRequest) Reset() {
 	*x = SetAvailabilityRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[60]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3920,7 +4248,7 @@ func (x *SetAvailabilityRequest) String() string {
 func (*SetAvailabilityRequest) ProtoMessage() {}
 
 func (x *SetAvailabilityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[60]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3933,7 +4261,7 @@ func (x *SetAvailabilityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAvailabilityRequest.ProtoReflect.Descriptor instead.
 func (*SetAvailabilityRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{60}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *SetAvailabilityRequest) GetRequestId() string {
@@ -3985,6 +4313,13 @@ func (x *SetAvailabilityRequest) GetClearClosesAt() bool {
 	return false
 }
 
+func (x *SetAvailabilityRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 type SetAvailabilityResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CommitTs      uint64                 `protobuf:"varint,1,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
@@ -3994,7 +4329,7 @@ type SetAvailabilityResponse struct {
 
 func (x *SetAvailabilityResponse) Reset() {
 	*x = SetAvailabilityResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[61]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4006,7 +4341,7 @@ func (x *SetAvailabilityResponse) String() string {
 func (*SetAvailabilityResponse) ProtoMessage() {}
 
 func (x *SetAvailabilityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[61]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4019,7 +4354,7 @@ func (x *SetAvailabilityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAvailabilityResponse.ProtoReflect.Descriptor instead.
 func (*SetAvailabilityResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{61}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *SetAvailabilityResponse) GetCommitTs() uint64 {
@@ -4033,14 +4368,15 @@ type AdjustBalanceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	ShopperId     string                 `protobuf:"bytes,2,opt,name=shopper_id,json=shopperId,proto3" json:"shopper_id,omitempty"`
-	Delta         int64                  `protobuf:"varint,3,opt,name=delta,proto3" json:"delta,omitempty"` // Required in JSON.
+	Delta         int64                  `protobuf:"varint,3,opt,name=delta,proto3" json:"delta,omitempty"`  // Required in JSON.
+	Reason        string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"` // Optional, for the ledger. One line of up to 256 bytes, which is not part of the contents.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AdjustBalanceRequest) Reset() {
 	*x = AdjustBalanceRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[62]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4052,7 +4388,7 @@ func (x *AdjustBalanceRequest) String() string {
 func (*AdjustBalanceRequest) ProtoMessage() {}
 
 func (x *AdjustBalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[62]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4065,7 +4401,7 @@ func (x *AdjustBalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustBalanceRequest.ProtoReflect.Descriptor instead.
 func (*AdjustBalanceRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{62}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *AdjustBalanceRequest) GetRequestId() string {
@@ -4089,6 +4425,13 @@ func (x *AdjustBalanceRequest) GetDelta() int64 {
 	return 0
 }
 
+func (x *AdjustBalanceRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 type AdjustBalanceResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CommitTs      uint64                 `protobuf:"varint,1,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
@@ -4098,7 +4441,7 @@ type AdjustBalanceResponse struct {
 
 func (x *AdjustBalanceResponse) Reset() {
 	*x = AdjustBalanceResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[63]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4110,7 +4453,7 @@ func (x *AdjustBalanceResponse) String() string {
 func (*AdjustBalanceResponse) ProtoMessage() {}
 
 func (x *AdjustBalanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[63]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4123,7 +4466,7 @@ func (x *AdjustBalanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustBalanceResponse.ProtoReflect.Descriptor instead.
 func (*AdjustBalanceResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{63}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *AdjustBalanceResponse) GetCommitTs() uint64 {
@@ -4131,6 +4474,365 @@ func (x *AdjustBalanceResponse) GetCommitTs() uint64 {
 		return x.CommitTs
 	}
 	return 0
+}
+
+// LedgerEntry is written in the transaction of its change, and never changes. Clusters store this
+// message, so its field numbers are part of the data format.
+type LedgerEntry struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	CommitTs       uint64                 `protobuf:"varint,1,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
+	Kind           LedgerEntryKind        `protobuf:"varint,2,opt,name=kind,proto3,enum=jorvik.v1.LedgerEntryKind" json:"kind,omitempty"`
+	RequestId      string                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	TokenName      string                 `protobuf:"bytes,4,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`                  // Of the call that applied the request. Empty on a gateway without tokens.
+	Reason         string                 `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`                                         // Of that call.
+	CommittedAt    *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=committed_at,json=committedAt,proto3" json:"committed_at,omitempty"`            // The physical part of commit_ts.
+	ShopperId      string                 `protobuf:"bytes,7,opt,name=shopper_id,json=shopperId,proto3" json:"shopper_id,omitempty"`                  // Of a balance adjustment, a block, a refund or a release.
+	ItemId         string                 `protobuf:"bytes,8,opt,name=item_id,json=itemId,proto3" json:"item_id,omitempty"`                           // Of a stock adjustment or a change of availability.
+	OrderId        string                 `protobuf:"bytes,9,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`                        // Of a refund or a release.
+	SaleId         string                 `protobuf:"bytes,10,opt,name=sale_id,json=saleId,proto3" json:"sale_id,omitempty"`                          // That of the order.
+	Delta          int64                  `protobuf:"varint,11,opt,name=delta,proto3" json:"delta,omitempty"`                                         // Of an adjustment.
+	AllowShortfall bool                   `protobuf:"varint,12,opt,name=allow_shortfall,json=allowShortfall,proto3" json:"allow_shortfall,omitempty"` // Of a stock adjustment.
+	Amount         int64                  `protobuf:"varint,13,opt,name=amount,proto3" json:"amount,omitempty"`                                       // What a refund or a release has returned to the balance.
+	ReturnedLines  []*ReturnedLine        `protobuf:"bytes,14,rep,name=returned_lines,json=returnedLines,proto3" json:"returned_lines,omitempty"`     // What it has returned to stock.
+	Blocked        bool                   `protobuf:"varint,15,opt,name=blocked,proto3" json:"blocked,omitempty"`                                     // The account's state after a block.
+	OpensAt        *timestamppb.Timestamp `protobuf:"bytes,16,opt,name=opens_at,json=opensAt,proto3" json:"opens_at,omitempty"`                       // With closes_at and paused, the item's availability after its change.
+	ClosesAt       *timestamppb.Timestamp `protobuf:"bytes,17,opt,name=closes_at,json=closesAt,proto3" json:"closes_at,omitempty"`
+	Paused         bool                   `protobuf:"varint,18,opt,name=paused,proto3" json:"paused,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *LedgerEntry) Reset() {
+	*x = LedgerEntry{}
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[68]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerEntry) ProtoMessage() {}
+
+func (x *LedgerEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[68]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerEntry.ProtoReflect.Descriptor instead.
+func (*LedgerEntry) Descriptor() ([]byte, []int) {
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{68}
+}
+
+func (x *LedgerEntry) GetCommitTs() uint64 {
+	if x != nil {
+		return x.CommitTs
+	}
+	return 0
+}
+
+func (x *LedgerEntry) GetKind() LedgerEntryKind {
+	if x != nil {
+		return x.Kind
+	}
+	return LedgerEntryKind_LEDGER_ENTRY_KIND_UNSPECIFIED
+}
+
+func (x *LedgerEntry) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *LedgerEntry) GetTokenName() string {
+	if x != nil {
+		return x.TokenName
+	}
+	return ""
+}
+
+func (x *LedgerEntry) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *LedgerEntry) GetCommittedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.CommittedAt
+	}
+	return nil
+}
+
+func (x *LedgerEntry) GetShopperId() string {
+	if x != nil {
+		return x.ShopperId
+	}
+	return ""
+}
+
+func (x *LedgerEntry) GetItemId() string {
+	if x != nil {
+		return x.ItemId
+	}
+	return ""
+}
+
+func (x *LedgerEntry) GetOrderId() string {
+	if x != nil {
+		return x.OrderId
+	}
+	return ""
+}
+
+func (x *LedgerEntry) GetSaleId() string {
+	if x != nil {
+		return x.SaleId
+	}
+	return ""
+}
+
+func (x *LedgerEntry) GetDelta() int64 {
+	if x != nil {
+		return x.Delta
+	}
+	return 0
+}
+
+func (x *LedgerEntry) GetAllowShortfall() bool {
+	if x != nil {
+		return x.AllowShortfall
+	}
+	return false
+}
+
+func (x *LedgerEntry) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *LedgerEntry) GetReturnedLines() []*ReturnedLine {
+	if x != nil {
+		return x.ReturnedLines
+	}
+	return nil
+}
+
+func (x *LedgerEntry) GetBlocked() bool {
+	if x != nil {
+		return x.Blocked
+	}
+	return false
+}
+
+func (x *LedgerEntry) GetOpensAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.OpensAt
+	}
+	return nil
+}
+
+func (x *LedgerEntry) GetClosesAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ClosesAt
+	}
+	return nil
+}
+
+func (x *LedgerEntry) GetPaused() bool {
+	if x != nil {
+		return x.Paused
+	}
+	return false
+}
+
+type ListLedgerEntriesRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	SnapshotTs     uint64                 `protobuf:"varint,1,opt,name=snapshot_ts,json=snapshotTs,proto3" json:"snapshot_ts,omitempty"` // As in ListOrdersRequest.
+	PageSize       int32                  `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken      string                 `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	PartitionIndex uint32                 `protobuf:"varint,4,opt,name=partition_index,json=partitionIndex,proto3" json:"partition_index,omitempty"` // As in ListOrdersRequest. Only without the next three filters.
+	PartitionCount uint32                 `protobuf:"varint,5,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
+	// Optional, indexed filters. An entry must match all. item_id also matches returned_lines.
+	ShopperId      string `protobuf:"bytes,6,opt,name=shopper_id,json=shopperId,proto3" json:"shopper_id,omitempty"`
+	ItemId         string `protobuf:"bytes,7,opt,name=item_id,json=itemId,proto3" json:"item_id,omitempty"`
+	OrderId        string `protobuf:"bytes,8,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
+	ChangedAfterTs uint64 `protobuf:"varint,9,opt,name=changed_after_ts,json=changedAfterTs,proto3" json:"changed_after_ts,omitempty"` // As in ListOrdersRequest.
+	ClusterId      string `protobuf:"bytes,10,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`                  // As in WatchOrdersRequest, for changed_after_ts.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ListLedgerEntriesRequest) Reset() {
+	*x = ListLedgerEntriesRequest{}
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[69]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListLedgerEntriesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListLedgerEntriesRequest) ProtoMessage() {}
+
+func (x *ListLedgerEntriesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[69]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListLedgerEntriesRequest.ProtoReflect.Descriptor instead.
+func (*ListLedgerEntriesRequest) Descriptor() ([]byte, []int) {
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{69}
+}
+
+func (x *ListLedgerEntriesRequest) GetSnapshotTs() uint64 {
+	if x != nil {
+		return x.SnapshotTs
+	}
+	return 0
+}
+
+func (x *ListLedgerEntriesRequest) GetPageSize() int32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *ListLedgerEntriesRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+func (x *ListLedgerEntriesRequest) GetPartitionIndex() uint32 {
+	if x != nil {
+		return x.PartitionIndex
+	}
+	return 0
+}
+
+func (x *ListLedgerEntriesRequest) GetPartitionCount() uint32 {
+	if x != nil {
+		return x.PartitionCount
+	}
+	return 0
+}
+
+func (x *ListLedgerEntriesRequest) GetShopperId() string {
+	if x != nil {
+		return x.ShopperId
+	}
+	return ""
+}
+
+func (x *ListLedgerEntriesRequest) GetItemId() string {
+	if x != nil {
+		return x.ItemId
+	}
+	return ""
+}
+
+func (x *ListLedgerEntriesRequest) GetOrderId() string {
+	if x != nil {
+		return x.OrderId
+	}
+	return ""
+}
+
+func (x *ListLedgerEntriesRequest) GetChangedAfterTs() uint64 {
+	if x != nil {
+		return x.ChangedAfterTs
+	}
+	return 0
+}
+
+func (x *ListLedgerEntriesRequest) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+type ListLedgerEntriesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SnapshotTs    uint64                 `protobuf:"varint,1,opt,name=snapshot_ts,json=snapshotTs,proto3" json:"snapshot_ts,omitempty"`
+	Entries       []*LedgerEntry         `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	NextPageToken string                 `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListLedgerEntriesResponse) Reset() {
+	*x = ListLedgerEntriesResponse{}
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[70]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListLedgerEntriesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListLedgerEntriesResponse) ProtoMessage() {}
+
+func (x *ListLedgerEntriesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[70]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListLedgerEntriesResponse.ProtoReflect.Descriptor instead.
+func (*ListLedgerEntriesResponse) Descriptor() ([]byte, []int) {
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{70}
+}
+
+func (x *ListLedgerEntriesResponse) GetSnapshotTs() uint64 {
+	if x != nil {
+		return x.SnapshotTs
+	}
+	return 0
+}
+
+func (x *ListLedgerEntriesResponse) GetEntries() []*LedgerEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *ListLedgerEntriesResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
 }
 
 var File_jorvik_v1_order_store_proto protoreflect.FileDescriptor
@@ -4220,23 +4922,26 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"C\n" +
 	"\fReturnedLine\x12\x17\n" +
 	"\aitem_id\x18\x01 \x01(\tR\x06itemId\x12\x1a\n" +
-	"\bquantity\x18\x02 \x01(\x03R\bquantity\"\xe4\x01\n" +
+	"\bquantity\x18\x02 \x01(\x03R\bquantity\"\x82\x02\n" +
 	"\x04Item\x12\x17\n" +
 	"\aitem_id\x18\x01 \x01(\tR\x06itemId\x12\x14\n" +
 	"\x05stock\x18\x02 \x01(\x03R\x05stock\x12%\n" +
 	"\x0etotal_supplied\x18\x03 \x01(\x03R\rtotalSupplied\x125\n" +
 	"\bopens_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\aopensAt\x127\n" +
 	"\tcloses_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\bclosesAt\x12\x16\n" +
-	"\x06paused\x18\x06 \x01(\bR\x06paused\"e\n" +
+	"\x06paused\x18\x06 \x01(\bR\x06paused\x12\x1c\n" +
+	"\tshortfall\x18\a \x01(\x03R\tshortfall\"\x7f\n" +
 	"\aAccount\x12\x1d\n" +
 	"\n" +
 	"shopper_id\x18\x01 \x01(\tR\tshopperId\x12\x18\n" +
 	"\abalance\x18\x02 \x01(\x03R\abalance\x12!\n" +
-	"\ftotal_funded\x18\x03 \x01(\x03R\vtotalFunded\"Z\n" +
+	"\ftotal_funded\x18\x03 \x01(\x03R\vtotalFunded\x12\x18\n" +
+	"\ablocked\x18\x04 \x01(\bR\ablocked\"t\n" +
 	"\x06Coupon\x12\x1f\n" +
 	"\vcoupon_code\x18\x01 \x01(\tR\n" +
 	"couponCode\x12/\n" +
-	"\x14redeemed_by_order_id\x18\x02 \x01(\tR\x11redeemedByOrderId\"C\n" +
+	"\x14redeemed_by_order_id\x18\x02 \x01(\tR\x11redeemedByOrderId\x12\x18\n" +
+	"\arevoked\x18\x03 \x01(\bR\arevoked\"C\n" +
 	"\aHoldKey\x12\x1d\n" +
 	"\n" +
 	"shopper_id\x18\x01 \x01(\tR\tshopperId\x12\x19\n" +
@@ -4252,13 +4957,14 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\x14CaptureOrderResponse\x12&\n" +
 	"\x05order\x18\x01 \x01(\v2\x10.jorvik.v1.OrderR\x05order\"/\n" +
 	"\x12CancelOrderRequest\x12\x19\n" +
-	"\border_id\x18\x01 \x01(\tR\aorderId\"\xa6\x01\n" +
+	"\border_id\x18\x01 \x01(\tR\aorderId\"\xbe\x01\n" +
 	"\x12RefundOrderRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x19\n" +
 	"\border_id\x18\x02 \x01(\tR\aorderId\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12>\n" +
-	"\x0ereturned_lines\x18\x04 \x03(\v2\x17.jorvik.v1.ReturnedLineR\rreturnedLines\"Z\n" +
+	"\x0ereturned_lines\x18\x04 \x03(\v2\x17.jorvik.v1.ReturnedLineR\rreturnedLines\x12\x16\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\"Z\n" +
 	"\x13RefundOrderResponse\x12&\n" +
 	"\x05order\x18\x01 \x01(\v2\x10.jorvik.v1.OrderR\x05order\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\"k\n" +
@@ -4426,14 +5132,30 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\x14CreateCouponsRequest\x12!\n" +
 	"\fcoupon_codes\x18\x01 \x03(\tR\vcouponCodes\"K\n" +
 	"\x15CreateCouponsResponse\x122\n" +
-	"\x15existing_coupon_codes\x18\x01 \x03(\tR\x13existingCouponCodes\"b\n" +
+	"\x15existing_coupon_codes\x18\x01 \x03(\tR\x13existingCouponCodes\"9\n" +
+	"\x14RevokeCouponsRequest\x12!\n" +
+	"\fcoupon_codes\x18\x01 \x03(\tR\vcouponCodes\"_\n" +
+	"\x15RevokeCouponsResponse\x12)\n" +
+	"\x10already_redeemed\x18\x01 \x03(\tR\x0falreadyRedeemed\x12\x1b\n" +
+	"\tnot_found\x18\x02 \x03(\tR\bnotFound\"\x8d\x01\n" +
+	"\x19SetAccountsBlockedRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\x12\x1f\n" +
+	"\vshopper_ids\x18\x02 \x03(\tR\n" +
+	"shopperIds\x12\x18\n" +
+	"\ablocked\x18\x03 \x01(\bR\ablocked\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"9\n" +
+	"\x1aSetAccountsBlockedResponse\x12\x1b\n" +
+	"\tcommit_ts\x18\x01 \x01(\x04R\bcommitTs\"\xa3\x01\n" +
 	"\x12AdjustStockRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x17\n" +
 	"\aitem_id\x18\x02 \x01(\tR\x06itemId\x12\x14\n" +
-	"\x05delta\x18\x03 \x01(\x03R\x05delta\"2\n" +
+	"\x05delta\x18\x03 \x01(\x03R\x05delta\x12'\n" +
+	"\x0fallow_shortfall\x18\x04 \x01(\bR\x0eallowShortfall\x12\x16\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\"2\n" +
 	"\x13AdjustStockResponse\x12\x1b\n" +
-	"\tcommit_ts\x18\x01 \x01(\x04R\bcommitTs\"\xb8\x02\n" +
+	"\tcommit_ts\x18\x01 \x01(\x04R\bcommitTs\"\xd0\x02\n" +
 	"\x16SetAvailabilityRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x19\n" +
@@ -4442,23 +5164,69 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\tcloses_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\bclosesAt\x12\x1b\n" +
 	"\x06paused\x18\x05 \x01(\bH\x00R\x06paused\x88\x01\x01\x12$\n" +
 	"\x0eclear_opens_at\x18\x06 \x01(\bR\fclearOpensAt\x12&\n" +
-	"\x0fclear_closes_at\x18\a \x01(\bR\rclearClosesAtB\t\n" +
+	"\x0fclear_closes_at\x18\a \x01(\bR\rclearClosesAt\x12\x16\n" +
+	"\x06reason\x18\b \x01(\tR\x06reasonB\t\n" +
 	"\a_paused\"6\n" +
 	"\x17SetAvailabilityResponse\x12\x1b\n" +
-	"\tcommit_ts\x18\x01 \x01(\x04R\bcommitTs\"j\n" +
+	"\tcommit_ts\x18\x01 \x01(\x04R\bcommitTs\"\x82\x01\n" +
 	"\x14AdjustBalanceRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x1d\n" +
 	"\n" +
 	"shopper_id\x18\x02 \x01(\tR\tshopperId\x12\x14\n" +
-	"\x05delta\x18\x03 \x01(\x03R\x05delta\"4\n" +
+	"\x05delta\x18\x03 \x01(\x03R\x05delta\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"4\n" +
 	"\x15AdjustBalanceResponse\x12\x1b\n" +
-	"\tcommit_ts\x18\x01 \x01(\x04R\bcommitTs*\x86\x01\n" +
+	"\tcommit_ts\x18\x01 \x01(\x04R\bcommitTs\"\x94\x05\n" +
+	"\vLedgerEntry\x12\x1b\n" +
+	"\tcommit_ts\x18\x01 \x01(\x04R\bcommitTs\x12.\n" +
+	"\x04kind\x18\x02 \x01(\x0e2\x1a.jorvik.v1.LedgerEntryKindR\x04kind\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\x12\x1d\n" +
+	"\n" +
+	"token_name\x18\x04 \x01(\tR\ttokenName\x12\x16\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\x12=\n" +
+	"\fcommitted_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\vcommittedAt\x12\x1d\n" +
+	"\n" +
+	"shopper_id\x18\a \x01(\tR\tshopperId\x12\x17\n" +
+	"\aitem_id\x18\b \x01(\tR\x06itemId\x12\x19\n" +
+	"\border_id\x18\t \x01(\tR\aorderId\x12\x17\n" +
+	"\asale_id\x18\n" +
+	" \x01(\tR\x06saleId\x12\x14\n" +
+	"\x05delta\x18\v \x01(\x03R\x05delta\x12'\n" +
+	"\x0fallow_shortfall\x18\f \x01(\bR\x0eallowShortfall\x12\x16\n" +
+	"\x06amount\x18\r \x01(\x03R\x06amount\x12>\n" +
+	"\x0ereturned_lines\x18\x0e \x03(\v2\x17.jorvik.v1.ReturnedLineR\rreturnedLines\x12\x18\n" +
+	"\ablocked\x18\x0f \x01(\bR\ablocked\x125\n" +
+	"\bopens_at\x18\x10 \x01(\v2\x1a.google.protobuf.TimestampR\aopensAt\x127\n" +
+	"\tcloses_at\x18\x11 \x01(\v2\x1a.google.protobuf.TimestampR\bclosesAt\x12\x16\n" +
+	"\x06paused\x18\x12 \x01(\bR\x06paused\"\xe5\x02\n" +
+	"\x18ListLedgerEntriesRequest\x12\x1f\n" +
+	"\vsnapshot_ts\x18\x01 \x01(\x04R\n" +
+	"snapshotTs\x12\x1b\n" +
+	"\tpage_size\x18\x02 \x01(\x05R\bpageSize\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\x12'\n" +
+	"\x0fpartition_index\x18\x04 \x01(\rR\x0epartitionIndex\x12'\n" +
+	"\x0fpartition_count\x18\x05 \x01(\rR\x0epartitionCount\x12\x1d\n" +
+	"\n" +
+	"shopper_id\x18\x06 \x01(\tR\tshopperId\x12\x17\n" +
+	"\aitem_id\x18\a \x01(\tR\x06itemId\x12\x19\n" +
+	"\border_id\x18\b \x01(\tR\aorderId\x12(\n" +
+	"\x10changed_after_ts\x18\t \x01(\x04R\x0echangedAfterTs\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\n" +
+	" \x01(\tR\tclusterId\"\x96\x01\n" +
+	"\x19ListLedgerEntriesResponse\x12\x1f\n" +
+	"\vsnapshot_ts\x18\x01 \x01(\x04R\n" +
+	"snapshotTs\x120\n" +
+	"\aentries\x18\x02 \x03(\v2\x16.jorvik.v1.LedgerEntryR\aentries\x12&\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken*\x86\x01\n" +
 	"\rOutcomeStatus\x12\x1e\n" +
 	"\x1aOUTCOME_STATUS_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18OUTCOME_STATUS_COMMITTED\x10\x01\x12\x1b\n" +
 	"\x17OUTCOME_STATUS_REJECTED\x10\x02\x12\x1a\n" +
-	"\x16OUTCOME_STATUS_ABORTED\x10\x03*\xe0\x02\n" +
+	"\x16OUTCOME_STATUS_ABORTED\x10\x03*\xa5\x03\n" +
 	"\fRejectReason\x12\x1d\n" +
 	"\x19REJECT_REASON_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16REJECT_REASON_SOLD_OUT\x10\x01\x12!\n" +
@@ -4469,14 +5237,26 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\x1eREJECT_REASON_COUPON_NOT_FOUND\x10\x06\x12#\n" +
 	"\x1fREJECT_REASON_ACCOUNT_NOT_FOUND\x10\a\x12\x1d\n" +
 	"\x19REJECT_REASON_NOT_ON_SALE\x10\b\x12 \n" +
-	"\x1cREJECT_REASON_STOCK_RESERVED\x10\t*\x8d\x01\n" +
+	"\x1cREJECT_REASON_STOCK_RESERVED\x10\t\x12 \n" +
+	"\x1cREJECT_REASON_COUPON_REVOKED\x10\n" +
+	"\x12!\n" +
+	"\x1dREJECT_REASON_ACCOUNT_BLOCKED\x10\v*\x8d\x01\n" +
 	"\n" +
 	"OrderState\x12\x1b\n" +
 	"\x17ORDER_STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10ORDER_STATE_HELD\x10\x01\x12\x18\n" +
 	"\x14ORDER_STATE_CAPTURED\x10\x02\x12\x19\n" +
 	"\x15ORDER_STATE_CANCELLED\x10\x03\x12\x17\n" +
-	"\x13ORDER_STATE_EXPIRED\x10\x042\xc2\t\n" +
+	"\x13ORDER_STATE_EXPIRED\x10\x04*\x84\x02\n" +
+	"\x0fLedgerEntryKind\x12!\n" +
+	"\x1dLEDGER_ENTRY_KIND_UNSPECIFIED\x10\x00\x12&\n" +
+	"\"LEDGER_ENTRY_KIND_STOCK_ADJUSTMENT\x10\x01\x12(\n" +
+	"$LEDGER_ENTRY_KIND_BALANCE_ADJUSTMENT\x10\x02\x12\x1c\n" +
+	"\x18LEDGER_ENTRY_KIND_REFUND\x10\x03\x12\x1d\n" +
+	"\x19LEDGER_ENTRY_KIND_RELEASE\x10\x04\x12\x1b\n" +
+	"\x17LEDGER_ENTRY_KIND_BLOCK\x10\x05\x12\"\n" +
+	"\x1eLEDGER_ENTRY_KIND_AVAILABILITY\x10\x062\xa2\n" +
+	"\n" +
 	"\fOrderService\x12I\n" +
 	"\n" +
 	"PlaceOrder\x12\x1c.jorvik.v1.PlaceOrderRequest\x1a\x1d.jorvik.v1.PlaceOrderResponse\x12P\n" +
@@ -4495,11 +5275,14 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\n" +
 	"ListOrders\x12\x1c.jorvik.v1.ListOrdersRequest\x1a\x1d.jorvik.v1.ListOrdersResponse\x12N\n" +
 	"\vWatchOrders\x12\x1d.jorvik.v1.WatchOrdersRequest\x1a\x1e.jorvik.v1.WatchOrdersResponse0\x01\x12F\n" +
-	"\tListHolds\x12\x1b.jorvik.v1.ListHoldsRequest\x1a\x1c.jorvik.v1.ListHoldsResponse2\x84\b\n" +
+	"\tListHolds\x12\x1b.jorvik.v1.ListHoldsRequest\x1a\x1c.jorvik.v1.ListHoldsResponse\x12^\n" +
+	"\x11ListLedgerEntries\x12#.jorvik.v1.ListLedgerEntriesRequest\x1a$.jorvik.v1.ListLedgerEntriesResponse2\xbb\t\n" +
 	"\x0eCatalogService\x12L\n" +
 	"\vCreateItems\x12\x1d.jorvik.v1.CreateItemsRequest\x1a\x1e.jorvik.v1.CreateItemsResponse\x12U\n" +
 	"\x0eCreateAccounts\x12 .jorvik.v1.CreateAccountsRequest\x1a!.jorvik.v1.CreateAccountsResponse\x12R\n" +
-	"\rCreateCoupons\x12\x1f.jorvik.v1.CreateCouponsRequest\x1a .jorvik.v1.CreateCouponsResponse\x12L\n" +
+	"\rCreateCoupons\x12\x1f.jorvik.v1.CreateCouponsRequest\x1a .jorvik.v1.CreateCouponsResponse\x12R\n" +
+	"\rRevokeCoupons\x12\x1f.jorvik.v1.RevokeCouponsRequest\x1a .jorvik.v1.RevokeCouponsResponse\x12a\n" +
+	"\x12SetAccountsBlocked\x12$.jorvik.v1.SetAccountsBlockedRequest\x1a%.jorvik.v1.SetAccountsBlockedResponse\x12L\n" +
 	"\vAdjustStock\x12\x1d.jorvik.v1.AdjustStockRequest\x1a\x1e.jorvik.v1.AdjustStockResponse\x12R\n" +
 	"\rAdjustBalance\x12\x1f.jorvik.v1.AdjustBalanceRequest\x1a .jorvik.v1.AdjustBalanceResponse\x12X\n" +
 	"\x0fSetAvailability\x12!.jorvik.v1.SetAvailabilityRequest\x1a\".jorvik.v1.SetAvailabilityResponse\x125\n" +
@@ -4525,196 +5308,216 @@ func file_jorvik_v1_order_store_proto_rawDescGZIP() []byte {
 	return file_jorvik_v1_order_store_proto_rawDescData
 }
 
-var file_jorvik_v1_order_store_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_jorvik_v1_order_store_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
+var file_jorvik_v1_order_store_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_jorvik_v1_order_store_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
 var file_jorvik_v1_order_store_proto_goTypes = []any{
 	(OutcomeStatus)(0),                 // 0: jorvik.v1.OutcomeStatus
 	(RejectReason)(0),                  // 1: jorvik.v1.RejectReason
 	(OrderState)(0),                    // 2: jorvik.v1.OrderState
-	(*OrderLine)(nil),                  // 3: jorvik.v1.OrderLine
-	(*PlaceOrderRequest)(nil),          // 4: jorvik.v1.PlaceOrderRequest
-	(*PlaceOrderResponse)(nil),         // 5: jorvik.v1.PlaceOrderResponse
-	(*Outcome)(nil),                    // 6: jorvik.v1.Outcome
-	(*PlaceOrdersRequest)(nil),         // 7: jorvik.v1.PlaceOrdersRequest
-	(*PlaceOrdersResponse)(nil),        // 8: jorvik.v1.PlaceOrdersResponse
-	(*BatchPlaceOrdersRequest)(nil),    // 9: jorvik.v1.BatchPlaceOrdersRequest
-	(*BatchPlaceOrdersResponse)(nil),   // 10: jorvik.v1.BatchPlaceOrdersResponse
-	(*PlaceOrderResult)(nil),           // 11: jorvik.v1.PlaceOrderResult
-	(*ResolveOrderRequest)(nil),        // 12: jorvik.v1.ResolveOrderRequest
-	(*ResolveOrderResponse)(nil),       // 13: jorvik.v1.ResolveOrderResponse
-	(*GetOutcomeRequest)(nil),          // 14: jorvik.v1.GetOutcomeRequest
-	(*GetOutcomeResponse)(nil),         // 15: jorvik.v1.GetOutcomeResponse
-	(*Order)(nil),                      // 16: jorvik.v1.Order
-	(*ReturnedLine)(nil),               // 17: jorvik.v1.ReturnedLine
-	(*Item)(nil),                       // 18: jorvik.v1.Item
-	(*Account)(nil),                    // 19: jorvik.v1.Account
-	(*Coupon)(nil),                     // 20: jorvik.v1.Coupon
-	(*HoldKey)(nil),                    // 21: jorvik.v1.HoldKey
-	(*Hold)(nil),                       // 22: jorvik.v1.Hold
-	(*CaptureOrderRequest)(nil),        // 23: jorvik.v1.CaptureOrderRequest
-	(*CaptureOrderResponse)(nil),       // 24: jorvik.v1.CaptureOrderResponse
-	(*CancelOrderRequest)(nil),         // 25: jorvik.v1.CancelOrderRequest
-	(*RefundOrderRequest)(nil),         // 26: jorvik.v1.RefundOrderRequest
-	(*RefundOrderResponse)(nil),        // 27: jorvik.v1.RefundOrderResponse
-	(*CancelOrderResponse)(nil),        // 28: jorvik.v1.CancelOrderResponse
-	(*BatchCaptureOrdersRequest)(nil),  // 29: jorvik.v1.BatchCaptureOrdersRequest
-	(*BatchCaptureOrdersResponse)(nil), // 30: jorvik.v1.BatchCaptureOrdersResponse
-	(*BatchCancelOrdersRequest)(nil),   // 31: jorvik.v1.BatchCancelOrdersRequest
-	(*BatchCancelOrdersResponse)(nil),  // 32: jorvik.v1.BatchCancelOrdersResponse
-	(*BatchResult)(nil),                // 33: jorvik.v1.BatchResult
-	(*ReadSnapshotRequest)(nil),        // 34: jorvik.v1.ReadSnapshotRequest
-	(*ReadSnapshotResponse)(nil),       // 35: jorvik.v1.ReadSnapshotResponse
-	(*GetOrderRequest)(nil),            // 36: jorvik.v1.GetOrderRequest
-	(*GetAccountRequest)(nil),          // 37: jorvik.v1.GetAccountRequest
-	(*GetItemRequest)(nil),             // 38: jorvik.v1.GetItemRequest
-	(*BatchGetItemsRequest)(nil),       // 39: jorvik.v1.BatchGetItemsRequest
-	(*BatchGetItemsResponse)(nil),      // 40: jorvik.v1.BatchGetItemsResponse
-	(*WatchItemsRequest)(nil),          // 41: jorvik.v1.WatchItemsRequest
-	(*WatchItemsResponse)(nil),         // 42: jorvik.v1.WatchItemsResponse
-	(*ListOrdersRequest)(nil),          // 43: jorvik.v1.ListOrdersRequest
-	(*ListOrdersResponse)(nil),         // 44: jorvik.v1.ListOrdersResponse
-	(*WatchOrdersRequest)(nil),         // 45: jorvik.v1.WatchOrdersRequest
-	(*WatchOrdersResponse)(nil),        // 46: jorvik.v1.WatchOrdersResponse
-	(*ListHoldsRequest)(nil),           // 47: jorvik.v1.ListHoldsRequest
-	(*ListHoldsResponse)(nil),          // 48: jorvik.v1.ListHoldsResponse
-	(*ListItemsRequest)(nil),           // 49: jorvik.v1.ListItemsRequest
-	(*ListItemsResponse)(nil),          // 50: jorvik.v1.ListItemsResponse
-	(*ListAccountsRequest)(nil),        // 51: jorvik.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),       // 52: jorvik.v1.ListAccountsResponse
-	(*ListCouponsRequest)(nil),         // 53: jorvik.v1.ListCouponsRequest
-	(*ListCouponsResponse)(nil),        // 54: jorvik.v1.ListCouponsResponse
-	(*CreateItemsRequest)(nil),         // 55: jorvik.v1.CreateItemsRequest
-	(*CreateItemsResponse)(nil),        // 56: jorvik.v1.CreateItemsResponse
-	(*CreateAccountsRequest)(nil),      // 57: jorvik.v1.CreateAccountsRequest
-	(*CreateAccountsResponse)(nil),     // 58: jorvik.v1.CreateAccountsResponse
-	(*CreateCouponsRequest)(nil),       // 59: jorvik.v1.CreateCouponsRequest
-	(*CreateCouponsResponse)(nil),      // 60: jorvik.v1.CreateCouponsResponse
-	(*AdjustStockRequest)(nil),         // 61: jorvik.v1.AdjustStockRequest
-	(*AdjustStockResponse)(nil),        // 62: jorvik.v1.AdjustStockResponse
-	(*SetAvailabilityRequest)(nil),     // 63: jorvik.v1.SetAvailabilityRequest
-	(*SetAvailabilityResponse)(nil),    // 64: jorvik.v1.SetAvailabilityResponse
-	(*AdjustBalanceRequest)(nil),       // 65: jorvik.v1.AdjustBalanceRequest
-	(*AdjustBalanceResponse)(nil),      // 66: jorvik.v1.AdjustBalanceResponse
-	nil,                                // 67: jorvik.v1.PlaceOrderRequest.MetadataEntry
-	nil,                                // 68: jorvik.v1.Order.MetadataEntry
-	(*timestamppb.Timestamp)(nil),      // 69: google.protobuf.Timestamp
+	(LedgerEntryKind)(0),               // 3: jorvik.v1.LedgerEntryKind
+	(*OrderLine)(nil),                  // 4: jorvik.v1.OrderLine
+	(*PlaceOrderRequest)(nil),          // 5: jorvik.v1.PlaceOrderRequest
+	(*PlaceOrderResponse)(nil),         // 6: jorvik.v1.PlaceOrderResponse
+	(*Outcome)(nil),                    // 7: jorvik.v1.Outcome
+	(*PlaceOrdersRequest)(nil),         // 8: jorvik.v1.PlaceOrdersRequest
+	(*PlaceOrdersResponse)(nil),        // 9: jorvik.v1.PlaceOrdersResponse
+	(*BatchPlaceOrdersRequest)(nil),    // 10: jorvik.v1.BatchPlaceOrdersRequest
+	(*BatchPlaceOrdersResponse)(nil),   // 11: jorvik.v1.BatchPlaceOrdersResponse
+	(*PlaceOrderResult)(nil),           // 12: jorvik.v1.PlaceOrderResult
+	(*ResolveOrderRequest)(nil),        // 13: jorvik.v1.ResolveOrderRequest
+	(*ResolveOrderResponse)(nil),       // 14: jorvik.v1.ResolveOrderResponse
+	(*GetOutcomeRequest)(nil),          // 15: jorvik.v1.GetOutcomeRequest
+	(*GetOutcomeResponse)(nil),         // 16: jorvik.v1.GetOutcomeResponse
+	(*Order)(nil),                      // 17: jorvik.v1.Order
+	(*ReturnedLine)(nil),               // 18: jorvik.v1.ReturnedLine
+	(*Item)(nil),                       // 19: jorvik.v1.Item
+	(*Account)(nil),                    // 20: jorvik.v1.Account
+	(*Coupon)(nil),                     // 21: jorvik.v1.Coupon
+	(*HoldKey)(nil),                    // 22: jorvik.v1.HoldKey
+	(*Hold)(nil),                       // 23: jorvik.v1.Hold
+	(*CaptureOrderRequest)(nil),        // 24: jorvik.v1.CaptureOrderRequest
+	(*CaptureOrderResponse)(nil),       // 25: jorvik.v1.CaptureOrderResponse
+	(*CancelOrderRequest)(nil),         // 26: jorvik.v1.CancelOrderRequest
+	(*RefundOrderRequest)(nil),         // 27: jorvik.v1.RefundOrderRequest
+	(*RefundOrderResponse)(nil),        // 28: jorvik.v1.RefundOrderResponse
+	(*CancelOrderResponse)(nil),        // 29: jorvik.v1.CancelOrderResponse
+	(*BatchCaptureOrdersRequest)(nil),  // 30: jorvik.v1.BatchCaptureOrdersRequest
+	(*BatchCaptureOrdersResponse)(nil), // 31: jorvik.v1.BatchCaptureOrdersResponse
+	(*BatchCancelOrdersRequest)(nil),   // 32: jorvik.v1.BatchCancelOrdersRequest
+	(*BatchCancelOrdersResponse)(nil),  // 33: jorvik.v1.BatchCancelOrdersResponse
+	(*BatchResult)(nil),                // 34: jorvik.v1.BatchResult
+	(*ReadSnapshotRequest)(nil),        // 35: jorvik.v1.ReadSnapshotRequest
+	(*ReadSnapshotResponse)(nil),       // 36: jorvik.v1.ReadSnapshotResponse
+	(*GetOrderRequest)(nil),            // 37: jorvik.v1.GetOrderRequest
+	(*GetAccountRequest)(nil),          // 38: jorvik.v1.GetAccountRequest
+	(*GetItemRequest)(nil),             // 39: jorvik.v1.GetItemRequest
+	(*BatchGetItemsRequest)(nil),       // 40: jorvik.v1.BatchGetItemsRequest
+	(*BatchGetItemsResponse)(nil),      // 41: jorvik.v1.BatchGetItemsResponse
+	(*WatchItemsRequest)(nil),          // 42: jorvik.v1.WatchItemsRequest
+	(*WatchItemsResponse)(nil),         // 43: jorvik.v1.WatchItemsResponse
+	(*ListOrdersRequest)(nil),          // 44: jorvik.v1.ListOrdersRequest
+	(*ListOrdersResponse)(nil),         // 45: jorvik.v1.ListOrdersResponse
+	(*WatchOrdersRequest)(nil),         // 46: jorvik.v1.WatchOrdersRequest
+	(*WatchOrdersResponse)(nil),        // 47: jorvik.v1.WatchOrdersResponse
+	(*ListHoldsRequest)(nil),           // 48: jorvik.v1.ListHoldsRequest
+	(*ListHoldsResponse)(nil),          // 49: jorvik.v1.ListHoldsResponse
+	(*ListItemsRequest)(nil),           // 50: jorvik.v1.ListItemsRequest
+	(*ListItemsResponse)(nil),          // 51: jorvik.v1.ListItemsResponse
+	(*ListAccountsRequest)(nil),        // 52: jorvik.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),       // 53: jorvik.v1.ListAccountsResponse
+	(*ListCouponsRequest)(nil),         // 54: jorvik.v1.ListCouponsRequest
+	(*ListCouponsResponse)(nil),        // 55: jorvik.v1.ListCouponsResponse
+	(*CreateItemsRequest)(nil),         // 56: jorvik.v1.CreateItemsRequest
+	(*CreateItemsResponse)(nil),        // 57: jorvik.v1.CreateItemsResponse
+	(*CreateAccountsRequest)(nil),      // 58: jorvik.v1.CreateAccountsRequest
+	(*CreateAccountsResponse)(nil),     // 59: jorvik.v1.CreateAccountsResponse
+	(*CreateCouponsRequest)(nil),       // 60: jorvik.v1.CreateCouponsRequest
+	(*CreateCouponsResponse)(nil),      // 61: jorvik.v1.CreateCouponsResponse
+	(*RevokeCouponsRequest)(nil),       // 62: jorvik.v1.RevokeCouponsRequest
+	(*RevokeCouponsResponse)(nil),      // 63: jorvik.v1.RevokeCouponsResponse
+	(*SetAccountsBlockedRequest)(nil),  // 64: jorvik.v1.SetAccountsBlockedRequest
+	(*SetAccountsBlockedResponse)(nil), // 65: jorvik.v1.SetAccountsBlockedResponse
+	(*AdjustStockRequest)(nil),         // 66: jorvik.v1.AdjustStockRequest
+	(*AdjustStockResponse)(nil),        // 67: jorvik.v1.AdjustStockResponse
+	(*SetAvailabilityRequest)(nil),     // 68: jorvik.v1.SetAvailabilityRequest
+	(*SetAvailabilityResponse)(nil),    // 69: jorvik.v1.SetAvailabilityResponse
+	(*AdjustBalanceRequest)(nil),       // 70: jorvik.v1.AdjustBalanceRequest
+	(*AdjustBalanceResponse)(nil),      // 71: jorvik.v1.AdjustBalanceResponse
+	(*LedgerEntry)(nil),                // 72: jorvik.v1.LedgerEntry
+	(*ListLedgerEntriesRequest)(nil),   // 73: jorvik.v1.ListLedgerEntriesRequest
+	(*ListLedgerEntriesResponse)(nil),  // 74: jorvik.v1.ListLedgerEntriesResponse
+	nil,                                // 75: jorvik.v1.PlaceOrderRequest.MetadataEntry
+	nil,                                // 76: jorvik.v1.Order.MetadataEntry
+	(*timestamppb.Timestamp)(nil),      // 77: google.protobuf.Timestamp
 }
 var file_jorvik_v1_order_store_proto_depIdxs = []int32{
-	3,  // 0: jorvik.v1.PlaceOrderRequest.lines:type_name -> jorvik.v1.OrderLine
-	67, // 1: jorvik.v1.PlaceOrderRequest.metadata:type_name -> jorvik.v1.PlaceOrderRequest.MetadataEntry
-	6,  // 2: jorvik.v1.PlaceOrderResponse.outcome:type_name -> jorvik.v1.Outcome
+	4,  // 0: jorvik.v1.PlaceOrderRequest.lines:type_name -> jorvik.v1.OrderLine
+	75, // 1: jorvik.v1.PlaceOrderRequest.metadata:type_name -> jorvik.v1.PlaceOrderRequest.MetadataEntry
+	7,  // 2: jorvik.v1.PlaceOrderResponse.outcome:type_name -> jorvik.v1.Outcome
 	2,  // 3: jorvik.v1.PlaceOrderResponse.state:type_name -> jorvik.v1.OrderState
 	0,  // 4: jorvik.v1.Outcome.status:type_name -> jorvik.v1.OutcomeStatus
 	1,  // 5: jorvik.v1.Outcome.reject_reason:type_name -> jorvik.v1.RejectReason
-	4,  // 6: jorvik.v1.PlaceOrdersRequest.orders:type_name -> jorvik.v1.PlaceOrderRequest
-	11, // 7: jorvik.v1.PlaceOrdersResponse.results:type_name -> jorvik.v1.PlaceOrderResult
-	4,  // 8: jorvik.v1.BatchPlaceOrdersRequest.orders:type_name -> jorvik.v1.PlaceOrderRequest
-	11, // 9: jorvik.v1.BatchPlaceOrdersResponse.results:type_name -> jorvik.v1.PlaceOrderResult
-	6,  // 10: jorvik.v1.PlaceOrderResult.outcome:type_name -> jorvik.v1.Outcome
+	5,  // 6: jorvik.v1.PlaceOrdersRequest.orders:type_name -> jorvik.v1.PlaceOrderRequest
+	12, // 7: jorvik.v1.PlaceOrdersResponse.results:type_name -> jorvik.v1.PlaceOrderResult
+	5,  // 8: jorvik.v1.BatchPlaceOrdersRequest.orders:type_name -> jorvik.v1.PlaceOrderRequest
+	12, // 9: jorvik.v1.BatchPlaceOrdersResponse.results:type_name -> jorvik.v1.PlaceOrderResult
+	7,  // 10: jorvik.v1.PlaceOrderResult.outcome:type_name -> jorvik.v1.Outcome
 	2,  // 11: jorvik.v1.PlaceOrderResult.state:type_name -> jorvik.v1.OrderState
-	6,  // 12: jorvik.v1.ResolveOrderResponse.outcome:type_name -> jorvik.v1.Outcome
+	7,  // 12: jorvik.v1.ResolveOrderResponse.outcome:type_name -> jorvik.v1.Outcome
 	2,  // 13: jorvik.v1.ResolveOrderResponse.state:type_name -> jorvik.v1.OrderState
-	6,  // 14: jorvik.v1.GetOutcomeResponse.outcome:type_name -> jorvik.v1.Outcome
+	7,  // 14: jorvik.v1.GetOutcomeResponse.outcome:type_name -> jorvik.v1.Outcome
 	2,  // 15: jorvik.v1.GetOutcomeResponse.state:type_name -> jorvik.v1.OrderState
-	3,  // 16: jorvik.v1.Order.lines:type_name -> jorvik.v1.OrderLine
+	4,  // 16: jorvik.v1.Order.lines:type_name -> jorvik.v1.OrderLine
 	2,  // 17: jorvik.v1.Order.state:type_name -> jorvik.v1.OrderState
-	69, // 18: jorvik.v1.Order.placed_at:type_name -> google.protobuf.Timestamp
-	69, // 19: jorvik.v1.Order.expires_at:type_name -> google.protobuf.Timestamp
-	17, // 20: jorvik.v1.Order.returned_lines:type_name -> jorvik.v1.ReturnedLine
-	68, // 21: jorvik.v1.Order.metadata:type_name -> jorvik.v1.Order.MetadataEntry
-	69, // 22: jorvik.v1.Item.opens_at:type_name -> google.protobuf.Timestamp
-	69, // 23: jorvik.v1.Item.closes_at:type_name -> google.protobuf.Timestamp
+	77, // 18: jorvik.v1.Order.placed_at:type_name -> google.protobuf.Timestamp
+	77, // 19: jorvik.v1.Order.expires_at:type_name -> google.protobuf.Timestamp
+	18, // 20: jorvik.v1.Order.returned_lines:type_name -> jorvik.v1.ReturnedLine
+	76, // 21: jorvik.v1.Order.metadata:type_name -> jorvik.v1.Order.MetadataEntry
+	77, // 22: jorvik.v1.Item.opens_at:type_name -> google.protobuf.Timestamp
+	77, // 23: jorvik.v1.Item.closes_at:type_name -> google.protobuf.Timestamp
 	2,  // 24: jorvik.v1.Hold.state:type_name -> jorvik.v1.OrderState
-	16, // 25: jorvik.v1.CaptureOrderResponse.order:type_name -> jorvik.v1.Order
-	17, // 26: jorvik.v1.RefundOrderRequest.returned_lines:type_name -> jorvik.v1.ReturnedLine
-	16, // 27: jorvik.v1.RefundOrderResponse.order:type_name -> jorvik.v1.Order
-	16, // 28: jorvik.v1.CancelOrderResponse.order:type_name -> jorvik.v1.Order
-	6,  // 29: jorvik.v1.CancelOrderResponse.outcome:type_name -> jorvik.v1.Outcome
-	33, // 30: jorvik.v1.BatchCaptureOrdersResponse.results:type_name -> jorvik.v1.BatchResult
-	33, // 31: jorvik.v1.BatchCancelOrdersResponse.results:type_name -> jorvik.v1.BatchResult
+	17, // 25: jorvik.v1.CaptureOrderResponse.order:type_name -> jorvik.v1.Order
+	18, // 26: jorvik.v1.RefundOrderRequest.returned_lines:type_name -> jorvik.v1.ReturnedLine
+	17, // 27: jorvik.v1.RefundOrderResponse.order:type_name -> jorvik.v1.Order
+	17, // 28: jorvik.v1.CancelOrderResponse.order:type_name -> jorvik.v1.Order
+	7,  // 29: jorvik.v1.CancelOrderResponse.outcome:type_name -> jorvik.v1.Outcome
+	34, // 30: jorvik.v1.BatchCaptureOrdersResponse.results:type_name -> jorvik.v1.BatchResult
+	34, // 31: jorvik.v1.BatchCancelOrdersResponse.results:type_name -> jorvik.v1.BatchResult
 	2,  // 32: jorvik.v1.BatchResult.state:type_name -> jorvik.v1.OrderState
-	16, // 33: jorvik.v1.BatchResult.order:type_name -> jorvik.v1.Order
-	6,  // 34: jorvik.v1.BatchResult.outcome:type_name -> jorvik.v1.Outcome
-	21, // 35: jorvik.v1.ReadSnapshotRequest.hold_keys:type_name -> jorvik.v1.HoldKey
-	18, // 36: jorvik.v1.ReadSnapshotResponse.items:type_name -> jorvik.v1.Item
-	19, // 37: jorvik.v1.ReadSnapshotResponse.accounts:type_name -> jorvik.v1.Account
-	20, // 38: jorvik.v1.ReadSnapshotResponse.coupons:type_name -> jorvik.v1.Coupon
-	16, // 39: jorvik.v1.ReadSnapshotResponse.orders:type_name -> jorvik.v1.Order
-	22, // 40: jorvik.v1.ReadSnapshotResponse.holds:type_name -> jorvik.v1.Hold
-	18, // 41: jorvik.v1.BatchGetItemsResponse.items:type_name -> jorvik.v1.Item
-	18, // 42: jorvik.v1.WatchItemsResponse.items:type_name -> jorvik.v1.Item
+	17, // 33: jorvik.v1.BatchResult.order:type_name -> jorvik.v1.Order
+	7,  // 34: jorvik.v1.BatchResult.outcome:type_name -> jorvik.v1.Outcome
+	22, // 35: jorvik.v1.ReadSnapshotRequest.hold_keys:type_name -> jorvik.v1.HoldKey
+	19, // 36: jorvik.v1.ReadSnapshotResponse.items:type_name -> jorvik.v1.Item
+	20, // 37: jorvik.v1.ReadSnapshotResponse.accounts:type_name -> jorvik.v1.Account
+	21, // 38: jorvik.v1.ReadSnapshotResponse.coupons:type_name -> jorvik.v1.Coupon
+	17, // 39: jorvik.v1.ReadSnapshotResponse.orders:type_name -> jorvik.v1.Order
+	23, // 40: jorvik.v1.ReadSnapshotResponse.holds:type_name -> jorvik.v1.Hold
+	19, // 41: jorvik.v1.BatchGetItemsResponse.items:type_name -> jorvik.v1.Item
+	19, // 42: jorvik.v1.WatchItemsResponse.items:type_name -> jorvik.v1.Item
 	2,  // 43: jorvik.v1.ListOrdersRequest.state:type_name -> jorvik.v1.OrderState
-	16, // 44: jorvik.v1.ListOrdersResponse.orders:type_name -> jorvik.v1.Order
-	16, // 45: jorvik.v1.WatchOrdersResponse.orders:type_name -> jorvik.v1.Order
-	22, // 46: jorvik.v1.ListHoldsResponse.holds:type_name -> jorvik.v1.Hold
-	18, // 47: jorvik.v1.ListItemsResponse.items:type_name -> jorvik.v1.Item
-	19, // 48: jorvik.v1.ListAccountsResponse.accounts:type_name -> jorvik.v1.Account
-	20, // 49: jorvik.v1.ListCouponsResponse.coupons:type_name -> jorvik.v1.Coupon
-	18, // 50: jorvik.v1.CreateItemsRequest.items:type_name -> jorvik.v1.Item
-	19, // 51: jorvik.v1.CreateAccountsRequest.accounts:type_name -> jorvik.v1.Account
-	69, // 52: jorvik.v1.SetAvailabilityRequest.opens_at:type_name -> google.protobuf.Timestamp
-	69, // 53: jorvik.v1.SetAvailabilityRequest.closes_at:type_name -> google.protobuf.Timestamp
-	4,  // 54: jorvik.v1.OrderService.PlaceOrder:input_type -> jorvik.v1.PlaceOrderRequest
-	7,  // 55: jorvik.v1.OrderService.PlaceOrders:input_type -> jorvik.v1.PlaceOrdersRequest
-	9,  // 56: jorvik.v1.OrderService.BatchPlaceOrders:input_type -> jorvik.v1.BatchPlaceOrdersRequest
-	12, // 57: jorvik.v1.OrderService.ResolveOrder:input_type -> jorvik.v1.ResolveOrderRequest
-	14, // 58: jorvik.v1.OrderService.GetOutcome:input_type -> jorvik.v1.GetOutcomeRequest
-	23, // 59: jorvik.v1.OrderService.CaptureOrder:input_type -> jorvik.v1.CaptureOrderRequest
-	25, // 60: jorvik.v1.OrderService.CancelOrder:input_type -> jorvik.v1.CancelOrderRequest
-	29, // 61: jorvik.v1.OrderService.BatchCaptureOrders:input_type -> jorvik.v1.BatchCaptureOrdersRequest
-	31, // 62: jorvik.v1.OrderService.BatchCancelOrders:input_type -> jorvik.v1.BatchCancelOrdersRequest
-	26, // 63: jorvik.v1.OrderService.RefundOrder:input_type -> jorvik.v1.RefundOrderRequest
-	34, // 64: jorvik.v1.OrderService.ReadSnapshot:input_type -> jorvik.v1.ReadSnapshotRequest
-	36, // 65: jorvik.v1.OrderService.GetOrder:input_type -> jorvik.v1.GetOrderRequest
-	43, // 66: jorvik.v1.OrderService.ListOrders:input_type -> jorvik.v1.ListOrdersRequest
-	45, // 67: jorvik.v1.OrderService.WatchOrders:input_type -> jorvik.v1.WatchOrdersRequest
-	47, // 68: jorvik.v1.OrderService.ListHolds:input_type -> jorvik.v1.ListHoldsRequest
-	55, // 69: jorvik.v1.CatalogService.CreateItems:input_type -> jorvik.v1.CreateItemsRequest
-	57, // 70: jorvik.v1.CatalogService.CreateAccounts:input_type -> jorvik.v1.CreateAccountsRequest
-	59, // 71: jorvik.v1.CatalogService.CreateCoupons:input_type -> jorvik.v1.CreateCouponsRequest
-	61, // 72: jorvik.v1.CatalogService.AdjustStock:input_type -> jorvik.v1.AdjustStockRequest
-	65, // 73: jorvik.v1.CatalogService.AdjustBalance:input_type -> jorvik.v1.AdjustBalanceRequest
-	63, // 74: jorvik.v1.CatalogService.SetAvailability:input_type -> jorvik.v1.SetAvailabilityRequest
-	38, // 75: jorvik.v1.CatalogService.GetItem:input_type -> jorvik.v1.GetItemRequest
-	39, // 76: jorvik.v1.CatalogService.BatchGetItems:input_type -> jorvik.v1.BatchGetItemsRequest
-	41, // 77: jorvik.v1.CatalogService.WatchItems:input_type -> jorvik.v1.WatchItemsRequest
-	37, // 78: jorvik.v1.CatalogService.GetAccount:input_type -> jorvik.v1.GetAccountRequest
-	49, // 79: jorvik.v1.CatalogService.ListItems:input_type -> jorvik.v1.ListItemsRequest
-	51, // 80: jorvik.v1.CatalogService.ListAccounts:input_type -> jorvik.v1.ListAccountsRequest
-	53, // 81: jorvik.v1.CatalogService.ListCoupons:input_type -> jorvik.v1.ListCouponsRequest
-	5,  // 82: jorvik.v1.OrderService.PlaceOrder:output_type -> jorvik.v1.PlaceOrderResponse
-	8,  // 83: jorvik.v1.OrderService.PlaceOrders:output_type -> jorvik.v1.PlaceOrdersResponse
-	10, // 84: jorvik.v1.OrderService.BatchPlaceOrders:output_type -> jorvik.v1.BatchPlaceOrdersResponse
-	13, // 85: jorvik.v1.OrderService.ResolveOrder:output_type -> jorvik.v1.ResolveOrderResponse
-	15, // 86: jorvik.v1.OrderService.GetOutcome:output_type -> jorvik.v1.GetOutcomeResponse
-	24, // 87: jorvik.v1.OrderService.CaptureOrder:output_type -> jorvik.v1.CaptureOrderResponse
-	28, // 88: jorvik.v1.OrderService.CancelOrder:output_type -> jorvik.v1.CancelOrderResponse
-	30, // 89: jorvik.v1.OrderService.BatchCaptureOrders:output_type -> jorvik.v1.BatchCaptureOrdersResponse
-	32, // 90: jorvik.v1.OrderService.BatchCancelOrders:output_type -> jorvik.v1.BatchCancelOrdersResponse
-	27, // 91: jorvik.v1.OrderService.RefundOrder:output_type -> jorvik.v1.RefundOrderResponse
-	35, // 92: jorvik.v1.OrderService.ReadSnapshot:output_type -> jorvik.v1.ReadSnapshotResponse
-	16, // 93: jorvik.v1.OrderService.GetOrder:output_type -> jorvik.v1.Order
-	44, // 94: jorvik.v1.OrderService.ListOrders:output_type -> jorvik.v1.ListOrdersResponse
-	46, // 95: jorvik.v1.OrderService.WatchOrders:output_type -> jorvik.v1.WatchOrdersResponse
-	48, // 96: jorvik.v1.OrderService.ListHolds:output_type -> jorvik.v1.ListHoldsResponse
-	56, // 97: jorvik.v1.CatalogService.CreateItems:output_type -> jorvik.v1.CreateItemsResponse
-	58, // 98: jorvik.v1.CatalogService.CreateAccounts:output_type -> jorvik.v1.CreateAccountsResponse
-	60, // 99: jorvik.v1.CatalogService.CreateCoupons:output_type -> jorvik.v1.CreateCouponsResponse
-	62, // 100: jorvik.v1.CatalogService.AdjustStock:output_type -> jorvik.v1.AdjustStockResponse
-	66, // 101: jorvik.v1.CatalogService.AdjustBalance:output_type -> jorvik.v1.AdjustBalanceResponse
-	64, // 102: jorvik.v1.CatalogService.SetAvailability:output_type -> jorvik.v1.SetAvailabilityResponse
-	18, // 103: jorvik.v1.CatalogService.GetItem:output_type -> jorvik.v1.Item
-	40, // 104: jorvik.v1.CatalogService.BatchGetItems:output_type -> jorvik.v1.BatchGetItemsResponse
-	42, // 105: jorvik.v1.CatalogService.WatchItems:output_type -> jorvik.v1.WatchItemsResponse
-	19, // 106: jorvik.v1.CatalogService.GetAccount:output_type -> jorvik.v1.Account
-	50, // 107: jorvik.v1.CatalogService.ListItems:output_type -> jorvik.v1.ListItemsResponse
-	52, // 108: jorvik.v1.CatalogService.ListAccounts:output_type -> jorvik.v1.ListAccountsResponse
-	54, // 109: jorvik.v1.CatalogService.ListCoupons:output_type -> jorvik.v1.ListCouponsResponse
-	82, // [82:110] is the sub-list for method output_type
-	54, // [54:82] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	17, // 44: jorvik.v1.ListOrdersResponse.orders:type_name -> jorvik.v1.Order
+	17, // 45: jorvik.v1.WatchOrdersResponse.orders:type_name -> jorvik.v1.Order
+	23, // 46: jorvik.v1.ListHoldsResponse.holds:type_name -> jorvik.v1.Hold
+	19, // 47: jorvik.v1.ListItemsResponse.items:type_name -> jorvik.v1.Item
+	20, // 48: jorvik.v1.ListAccountsResponse.accounts:type_name -> jorvik.v1.Account
+	21, // 49: jorvik.v1.ListCouponsResponse.coupons:type_name -> jorvik.v1.Coupon
+	19, // 50: jorvik.v1.CreateItemsRequest.items:type_name -> jorvik.v1.Item
+	20, // 51: jorvik.v1.CreateAccountsRequest.accounts:type_name -> jorvik.v1.Account
+	77, // 52: jorvik.v1.SetAvailabilityRequest.opens_at:type_name -> google.protobuf.Timestamp
+	77, // 53: jorvik.v1.SetAvailabilityRequest.closes_at:type_name -> google.protobuf.Timestamp
+	3,  // 54: jorvik.v1.LedgerEntry.kind:type_name -> jorvik.v1.LedgerEntryKind
+	77, // 55: jorvik.v1.LedgerEntry.committed_at:type_name -> google.protobuf.Timestamp
+	18, // 56: jorvik.v1.LedgerEntry.returned_lines:type_name -> jorvik.v1.ReturnedLine
+	77, // 57: jorvik.v1.LedgerEntry.opens_at:type_name -> google.protobuf.Timestamp
+	77, // 58: jorvik.v1.LedgerEntry.closes_at:type_name -> google.protobuf.Timestamp
+	72, // 59: jorvik.v1.ListLedgerEntriesResponse.entries:type_name -> jorvik.v1.LedgerEntry
+	5,  // 60: jorvik.v1.OrderService.PlaceOrder:input_type -> jorvik.v1.PlaceOrderRequest
+	8,  // 61: jorvik.v1.OrderService.PlaceOrders:input_type -> jorvik.v1.PlaceOrdersRequest
+	10, // 62: jorvik.v1.OrderService.BatchPlaceOrders:input_type -> jorvik.v1.BatchPlaceOrdersRequest
+	13, // 63: jorvik.v1.OrderService.ResolveOrder:input_type -> jorvik.v1.ResolveOrderRequest
+	15, // 64: jorvik.v1.OrderService.GetOutcome:input_type -> jorvik.v1.GetOutcomeRequest
+	24, // 65: jorvik.v1.OrderService.CaptureOrder:input_type -> jorvik.v1.CaptureOrderRequest
+	26, // 66: jorvik.v1.OrderService.CancelOrder:input_type -> jorvik.v1.CancelOrderRequest
+	30, // 67: jorvik.v1.OrderService.BatchCaptureOrders:input_type -> jorvik.v1.BatchCaptureOrdersRequest
+	32, // 68: jorvik.v1.OrderService.BatchCancelOrders:input_type -> jorvik.v1.BatchCancelOrdersRequest
+	27, // 69: jorvik.v1.OrderService.RefundOrder:input_type -> jorvik.v1.RefundOrderRequest
+	35, // 70: jorvik.v1.OrderService.ReadSnapshot:input_type -> jorvik.v1.ReadSnapshotRequest
+	37, // 71: jorvik.v1.OrderService.GetOrder:input_type -> jorvik.v1.GetOrderRequest
+	44, // 72: jorvik.v1.OrderService.ListOrders:input_type -> jorvik.v1.ListOrdersRequest
+	46, // 73: jorvik.v1.OrderService.WatchOrders:input_type -> jorvik.v1.WatchOrdersRequest
+	48, // 74: jorvik.v1.OrderService.ListHolds:input_type -> jorvik.v1.ListHoldsRequest
+	73, // 75: jorvik.v1.OrderService.ListLedgerEntries:input_type -> jorvik.v1.ListLedgerEntriesRequest
+	56, // 76: jorvik.v1.CatalogService.CreateItems:input_type -> jorvik.v1.CreateItemsRequest
+	58, // 77: jorvik.v1.CatalogService.CreateAccounts:input_type -> jorvik.v1.CreateAccountsRequest
+	60, // 78: jorvik.v1.CatalogService.CreateCoupons:input_type -> jorvik.v1.CreateCouponsRequest
+	62, // 79: jorvik.v1.CatalogService.RevokeCoupons:input_type -> jorvik.v1.RevokeCouponsRequest
+	64, // 80: jorvik.v1.CatalogService.SetAccountsBlocked:input_type -> jorvik.v1.SetAccountsBlockedRequest
+	66, // 81: jorvik.v1.CatalogService.AdjustStock:input_type -> jorvik.v1.AdjustStockRequest
+	70, // 82: jorvik.v1.CatalogService.AdjustBalance:input_type -> jorvik.v1.AdjustBalanceRequest
+	68, // 83: jorvik.v1.CatalogService.SetAvailability:input_type -> jorvik.v1.SetAvailabilityRequest
+	39, // 84: jorvik.v1.CatalogService.GetItem:input_type -> jorvik.v1.GetItemRequest
+	40, // 85: jorvik.v1.CatalogService.BatchGetItems:input_type -> jorvik.v1.BatchGetItemsRequest
+	42, // 86: jorvik.v1.CatalogService.WatchItems:input_type -> jorvik.v1.WatchItemsRequest
+	38, // 87: jorvik.v1.CatalogService.GetAccount:input_type -> jorvik.v1.GetAccountRequest
+	50, // 88: jorvik.v1.CatalogService.ListItems:input_type -> jorvik.v1.ListItemsRequest
+	52, // 89: jorvik.v1.CatalogService.ListAccounts:input_type -> jorvik.v1.ListAccountsRequest
+	54, // 90: jorvik.v1.CatalogService.ListCoupons:input_type -> jorvik.v1.ListCouponsRequest
+	6,  // 91: jorvik.v1.OrderService.PlaceOrder:output_type -> jorvik.v1.PlaceOrderResponse
+	9,  // 92: jorvik.v1.OrderService.PlaceOrders:output_type -> jorvik.v1.PlaceOrdersResponse
+	11, // 93: jorvik.v1.OrderService.BatchPlaceOrders:output_type -> jorvik.v1.BatchPlaceOrdersResponse
+	14, // 94: jorvik.v1.OrderService.ResolveOrder:output_type -> jorvik.v1.ResolveOrderResponse
+	16, // 95: jorvik.v1.OrderService.GetOutcome:output_type -> jorvik.v1.GetOutcomeResponse
+	25, // 96: jorvik.v1.OrderService.CaptureOrder:output_type -> jorvik.v1.CaptureOrderResponse
+	29, // 97: jorvik.v1.OrderService.CancelOrder:output_type -> jorvik.v1.CancelOrderResponse
+	31, // 98: jorvik.v1.OrderService.BatchCaptureOrders:output_type -> jorvik.v1.BatchCaptureOrdersResponse
+	33, // 99: jorvik.v1.OrderService.BatchCancelOrders:output_type -> jorvik.v1.BatchCancelOrdersResponse
+	28, // 100: jorvik.v1.OrderService.RefundOrder:output_type -> jorvik.v1.RefundOrderResponse
+	36, // 101: jorvik.v1.OrderService.ReadSnapshot:output_type -> jorvik.v1.ReadSnapshotResponse
+	17, // 102: jorvik.v1.OrderService.GetOrder:output_type -> jorvik.v1.Order
+	45, // 103: jorvik.v1.OrderService.ListOrders:output_type -> jorvik.v1.ListOrdersResponse
+	47, // 104: jorvik.v1.OrderService.WatchOrders:output_type -> jorvik.v1.WatchOrdersResponse
+	49, // 105: jorvik.v1.OrderService.ListHolds:output_type -> jorvik.v1.ListHoldsResponse
+	74, // 106: jorvik.v1.OrderService.ListLedgerEntries:output_type -> jorvik.v1.ListLedgerEntriesResponse
+	57, // 107: jorvik.v1.CatalogService.CreateItems:output_type -> jorvik.v1.CreateItemsResponse
+	59, // 108: jorvik.v1.CatalogService.CreateAccounts:output_type -> jorvik.v1.CreateAccountsResponse
+	61, // 109: jorvik.v1.CatalogService.CreateCoupons:output_type -> jorvik.v1.CreateCouponsResponse
+	63, // 110: jorvik.v1.CatalogService.RevokeCoupons:output_type -> jorvik.v1.RevokeCouponsResponse
+	65, // 111: jorvik.v1.CatalogService.SetAccountsBlocked:output_type -> jorvik.v1.SetAccountsBlockedResponse
+	67, // 112: jorvik.v1.CatalogService.AdjustStock:output_type -> jorvik.v1.AdjustStockResponse
+	71, // 113: jorvik.v1.CatalogService.AdjustBalance:output_type -> jorvik.v1.AdjustBalanceResponse
+	69, // 114: jorvik.v1.CatalogService.SetAvailability:output_type -> jorvik.v1.SetAvailabilityResponse
+	19, // 115: jorvik.v1.CatalogService.GetItem:output_type -> jorvik.v1.Item
+	41, // 116: jorvik.v1.CatalogService.BatchGetItems:output_type -> jorvik.v1.BatchGetItemsResponse
+	43, // 117: jorvik.v1.CatalogService.WatchItems:output_type -> jorvik.v1.WatchItemsResponse
+	20, // 118: jorvik.v1.CatalogService.GetAccount:output_type -> jorvik.v1.Account
+	51, // 119: jorvik.v1.CatalogService.ListItems:output_type -> jorvik.v1.ListItemsResponse
+	53, // 120: jorvik.v1.CatalogService.ListAccounts:output_type -> jorvik.v1.ListAccountsResponse
+	55, // 121: jorvik.v1.CatalogService.ListCoupons:output_type -> jorvik.v1.ListCouponsResponse
+	91, // [91:122] is the sub-list for method output_type
+	60, // [60:91] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_jorvik_v1_order_store_proto_init() }
@@ -4723,14 +5526,14 @@ func file_jorvik_v1_order_store_proto_init() {
 		return
 	}
 	file_jorvik_v1_order_store_proto_msgTypes[0].OneofWrappers = []any{}
-	file_jorvik_v1_order_store_proto_msgTypes[60].OneofWrappers = []any{}
+	file_jorvik_v1_order_store_proto_msgTypes[64].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jorvik_v1_order_store_proto_rawDesc), len(file_jorvik_v1_order_store_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   66,
+			NumEnums:      4,
+			NumMessages:   73,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -39,6 +39,7 @@ const (
 	OrderService_ListOrders_FullMethodName         = "/jorvik.v1.OrderService/ListOrders"
 	OrderService_WatchOrders_FullMethodName        = "/jorvik.v1.OrderService/WatchOrders"
 	OrderService_ListHolds_FullMethodName          = "/jorvik.v1.OrderService/ListHolds"
+	OrderService_ListLedgerEntries_FullMethodName  = "/jorvik.v1.OrderService/ListLedgerEntries"
 )
 
 // OrderServiceClient is the client API for OrderService service.
@@ -94,6 +95,9 @@ type OrderServiceClient interface {
 	WatchOrders(ctx context.Context, in *WatchOrdersRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchOrdersResponse], error)
 	// ListHolds pages through the payment holds of one snapshot, as ListOrders does.
 	ListHolds(ctx context.Context, in *ListHoldsRequest, opts ...grpc.CallOption) (*ListHoldsResponse, error)
+	// ListLedgerEntries pages through the applied adjustments, refunds, releases, blocks and changes of
+	// availability of one snapshot, as ListOrders does.
+	ListLedgerEntries(ctx context.Context, in *ListLedgerEntriesRequest, opts ...grpc.CallOption) (*ListLedgerEntriesResponse, error)
 }
 
 type orderServiceClient struct {
@@ -266,6 +270,16 @@ func (c *orderServiceClient) ListHolds(ctx context.Context, in *ListHoldsRequest
 	return out, nil
 }
 
+func (c *orderServiceClient) ListLedgerEntries(ctx context.Context, in *ListLedgerEntriesRequest, opts ...grpc.CallOption) (*ListLedgerEntriesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListLedgerEntriesResponse)
+	err := c.cc.Invoke(ctx, OrderService_ListLedgerEntries_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // OrderServiceServer is the server API for OrderService service.
 // All implementations must embed UnimplementedOrderServiceServer
 // for forward compatibility.
@@ -319,6 +333,9 @@ type OrderServiceServer interface {
 	WatchOrders(*WatchOrdersRequest, grpc.ServerStreamingServer[WatchOrdersResponse]) error
 	// ListHolds pages through the payment holds of one snapshot, as ListOrders does.
 	ListHolds(context.Context, *ListHoldsRequest) (*ListHoldsResponse, error)
+	// ListLedgerEntries pages through the applied adjustments, refunds, releases, blocks and changes of
+	// availability of one snapshot, as ListOrders does.
+	ListLedgerEntries(context.Context, *ListLedgerEntriesRequest) (*ListLedgerEntriesResponse, error)
 	mustEmbedUnimplementedOrderServiceServer()
 }
 
@@ -373,6 +390,9 @@ func (UnimplementedOrderServiceServer) WatchOrders(*WatchOrdersRequest, grpc.Ser
 }
 func (UnimplementedOrderServiceServer) ListHolds(context.Context, *ListHoldsRequest) (*ListHoldsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListHolds not implemented")
+}
+func (UnimplementedOrderServiceServer) ListLedgerEntries(context.Context, *ListLedgerEntriesRequest) (*ListLedgerEntriesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListLedgerEntries not implemented")
 }
 func (UnimplementedOrderServiceServer) mustEmbedUnimplementedOrderServiceServer() {}
 func (UnimplementedOrderServiceServer) testEmbeddedByValue()                      {}
@@ -647,6 +667,24 @@ func _OrderService_ListHolds_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _OrderService_ListLedgerEntries_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListLedgerEntriesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OrderServiceServer).ListLedgerEntries(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OrderService_ListLedgerEntries_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OrderServiceServer).ListLedgerEntries(ctx, req.(*ListLedgerEntriesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // OrderService_ServiceDesc is the grpc.ServiceDesc for OrderService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -706,6 +744,10 @@ var OrderService_ServiceDesc = grpc.ServiceDesc{
 			MethodName: "ListHolds",
 			Handler:    _OrderService_ListHolds_Handler,
 		},
+		{
+			MethodName: "ListLedgerEntries",
+			Handler:    _OrderService_ListLedgerEntries_Handler,
+		},
 	},
 	Streams: []grpc.StreamDesc{
 		{
@@ -724,19 +766,21 @@ var OrderService_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	CatalogService_CreateItems_FullMethodName     = "/jorvik.v1.CatalogService/CreateItems"
-	CatalogService_CreateAccounts_FullMethodName  = "/jorvik.v1.CatalogService/CreateAccounts"
-	CatalogService_CreateCoupons_FullMethodName   = "/jorvik.v1.CatalogService/CreateCoupons"
-	CatalogService_AdjustStock_FullMethodName     = "/jorvik.v1.CatalogService/AdjustStock"
-	CatalogService_AdjustBalance_FullMethodName   = "/jorvik.v1.CatalogService/AdjustBalance"
-	CatalogService_SetAvailability_FullMethodName = "/jorvik.v1.CatalogService/SetAvailability"
-	CatalogService_GetItem_FullMethodName         = "/jorvik.v1.CatalogService/GetItem"
-	CatalogService_BatchGetItems_FullMethodName   = "/jorvik.v1.CatalogService/BatchGetItems"
-	CatalogService_WatchItems_FullMethodName      = "/jorvik.v1.CatalogService/WatchItems"
-	CatalogService_GetAccount_FullMethodName      = "/jorvik.v1.CatalogService/GetAccount"
-	CatalogService_ListItems_FullMethodName       = "/jorvik.v1.CatalogService/ListItems"
-	CatalogService_ListAccounts_FullMethodName    = "/jorvik.v1.CatalogService/ListAccounts"
-	CatalogService_ListCoupons_FullMethodName     = "/jorvik.v1.CatalogService/ListCoupons"
+	CatalogService_CreateItems_FullMethodName        = "/jorvik.v1.CatalogService/CreateItems"
+	CatalogService_CreateAccounts_FullMethodName     = "/jorvik.v1.CatalogService/CreateAccounts"
+	CatalogService_CreateCoupons_FullMethodName      = "/jorvik.v1.CatalogService/CreateCoupons"
+	CatalogService_RevokeCoupons_FullMethodName      = "/jorvik.v1.CatalogService/RevokeCoupons"
+	CatalogService_SetAccountsBlocked_FullMethodName = "/jorvik.v1.CatalogService/SetAccountsBlocked"
+	CatalogService_AdjustStock_FullMethodName        = "/jorvik.v1.CatalogService/AdjustStock"
+	CatalogService_AdjustBalance_FullMethodName      = "/jorvik.v1.CatalogService/AdjustBalance"
+	CatalogService_SetAvailability_FullMethodName    = "/jorvik.v1.CatalogService/SetAvailability"
+	CatalogService_GetItem_FullMethodName            = "/jorvik.v1.CatalogService/GetItem"
+	CatalogService_BatchGetItems_FullMethodName      = "/jorvik.v1.CatalogService/BatchGetItems"
+	CatalogService_WatchItems_FullMethodName         = "/jorvik.v1.CatalogService/WatchItems"
+	CatalogService_GetAccount_FullMethodName         = "/jorvik.v1.CatalogService/GetAccount"
+	CatalogService_ListItems_FullMethodName          = "/jorvik.v1.CatalogService/ListItems"
+	CatalogService_ListAccounts_FullMethodName       = "/jorvik.v1.CatalogService/ListAccounts"
+	CatalogService_ListCoupons_FullMethodName        = "/jorvik.v1.CatalogService/ListCoupons"
 )
 
 // CatalogServiceClient is the client API for CatalogService service.
@@ -751,6 +795,12 @@ type CatalogServiceClient interface {
 	CreateItems(ctx context.Context, in *CreateItemsRequest, opts ...grpc.CallOption) (*CreateItemsResponse, error)
 	CreateAccounts(ctx context.Context, in *CreateAccountsRequest, opts ...grpc.CallOption) (*CreateAccountsResponse, error)
 	CreateCoupons(ctx context.Context, in *CreateCouponsRequest, opts ...grpc.CallOption) (*CreateCouponsResponse, error)
+	// RevokeCoupons permanently stops the unredeemed coupons among up to 10,000, each in its own
+	// transaction. It is idempotent.
+	RevokeCoupons(ctx context.Context, in *RevokeCouponsRequest, opts ...grpc.CallOption) (*RevokeCouponsResponse, error)
+	// SetAccountsBlocked blocks or unblocks the placements of every listed shopper, in one transaction
+	// and once per request_id. An absent account gives NOT_FOUND, which is final, and changes no account.
+	SetAccountsBlocked(ctx context.Context, in *SetAccountsBlockedRequest, opts ...grpc.CallOption) (*SetAccountsBlockedResponse, error)
 	// Adjust calls have one final result per request_id. A result below zero gives
 	// FAILED_PRECONDITION.
 	AdjustStock(ctx context.Context, in *AdjustStockRequest, opts ...grpc.CallOption) (*AdjustStockResponse, error)
@@ -805,6 +855,26 @@ func (c *catalogServiceClient) CreateCoupons(ctx context.Context, in *CreateCoup
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CreateCouponsResponse)
 	err := c.cc.Invoke(ctx, CatalogService_CreateCoupons_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *catalogServiceClient) RevokeCoupons(ctx context.Context, in *RevokeCouponsRequest, opts ...grpc.CallOption) (*RevokeCouponsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RevokeCouponsResponse)
+	err := c.cc.Invoke(ctx, CatalogService_RevokeCoupons_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *catalogServiceClient) SetAccountsBlocked(ctx context.Context, in *SetAccountsBlockedRequest, opts ...grpc.CallOption) (*SetAccountsBlockedResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SetAccountsBlockedResponse)
+	err := c.cc.Invoke(ctx, CatalogService_SetAccountsBlocked_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -932,6 +1002,12 @@ type CatalogServiceServer interface {
 	CreateItems(context.Context, *CreateItemsRequest) (*CreateItemsResponse, error)
 	CreateAccounts(context.Context, *CreateAccountsRequest) (*CreateAccountsResponse, error)
 	CreateCoupons(context.Context, *CreateCouponsRequest) (*CreateCouponsResponse, error)
+	// RevokeCoupons permanently stops the unredeemed coupons among up to 10,000, each in its own
+	// transaction. It is idempotent.
+	RevokeCoupons(context.Context, *RevokeCouponsRequest) (*RevokeCouponsResponse, error)
+	// SetAccountsBlocked blocks or unblocks the placements of every listed shopper, in one transaction
+	// and once per request_id. An absent account gives NOT_FOUND, which is final, and changes no account.
+	SetAccountsBlocked(context.Context, *SetAccountsBlockedRequest) (*SetAccountsBlockedResponse, error)
 	// Adjust calls have one final result per request_id. A result below zero gives
 	// FAILED_PRECONDITION.
 	AdjustStock(context.Context, *AdjustStockRequest) (*AdjustStockResponse, error)
@@ -970,6 +1046,12 @@ func (UnimplementedCatalogServiceServer) CreateAccounts(context.Context, *Create
 }
 func (UnimplementedCatalogServiceServer) CreateCoupons(context.Context, *CreateCouponsRequest) (*CreateCouponsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateCoupons not implemented")
+}
+func (UnimplementedCatalogServiceServer) RevokeCoupons(context.Context, *RevokeCouponsRequest) (*RevokeCouponsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RevokeCoupons not implemented")
+}
+func (UnimplementedCatalogServiceServer) SetAccountsBlocked(context.Context, *SetAccountsBlockedRequest) (*SetAccountsBlockedResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetAccountsBlocked not implemented")
 }
 func (UnimplementedCatalogServiceServer) AdjustStock(context.Context, *AdjustStockRequest) (*AdjustStockResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AdjustStock not implemented")
@@ -1072,6 +1154,42 @@ func _CatalogService_CreateCoupons_Handler(srv interface{}, ctx context.Context,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(CatalogServiceServer).CreateCoupons(ctx, req.(*CreateCouponsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _CatalogService_RevokeCoupons_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RevokeCouponsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServiceServer).RevokeCoupons(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: CatalogService_RevokeCoupons_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServiceServer).RevokeCoupons(ctx, req.(*RevokeCouponsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _CatalogService_SetAccountsBlocked_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetAccountsBlockedRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServiceServer).SetAccountsBlocked(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: CatalogService_SetAccountsBlocked_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServiceServer).SetAccountsBlocked(ctx, req.(*SetAccountsBlockedRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1267,6 +1385,14 @@ var CatalogService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CreateCoupons",
 			Handler:    _CatalogService_CreateCoupons_Handler,
+		},
+		{
+			MethodName: "RevokeCoupons",
+			Handler:    _CatalogService_RevokeCoupons_Handler,
+		},
+		{
+			MethodName: "SetAccountsBlocked",
+			Handler:    _CatalogService_SetAccountsBlocked_Handler,
 		},
 		{
 			MethodName: "AdjustStock",

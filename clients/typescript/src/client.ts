@@ -175,15 +175,13 @@ export class JorvikClient {
   }
 
   /** Iterates over the committed orders of one snapshot. An omitted filter matches every order. */
-  async *listOrders(request: Input<api.ListOrdersRequest> = {}, options?: CallOptions): Rows<api.Order> {
-    const message = parseInput(api.ListOrdersRequestSchema, request);
-    // An empty ID would select the call's header, which shows nothing about a cursor from an earlier process.
-    message.clusterId ||= unknownClusterId;
-    try {
-      yield* this.#listRows(orderMethods.listOrders, message, (page) => page.orders, options);
-    } catch (error) {
-      throw this.#convertCursorError(error);
-    }
+  listOrders(request: Input<api.ListOrdersRequest> = {}, options?: CallOptions): Rows<api.Order> {
+    return this.#listChanges(orderMethods.listOrders, request, (page) => page.orders, options);
+  }
+
+  /** Like `listOrders`, for the adjustments, refunds, releases, blocks and changes of availability. */
+  listLedgerEntries(request: Input<api.ListLedgerEntriesRequest> = {}, options?: CallOptions): Rows<api.LedgerEntry> {
+    return this.#listChanges(orderMethods.listLedgerEntries, request, (page) => page.entries, options);
   }
 
   listHolds(request: Input<api.ListHoldsRequest> = {}, options?: CallOptions): Rows<api.Hold> {
@@ -254,7 +252,23 @@ export class JorvikClient {
     return (await this.#invoke("write", catalogMethods.createCoupons, { couponCodes }, options)).existingCouponCodes;
   }
 
-  /** Adds `delta` to an item's stock, once per `requestId`. A result below zero gives a final FAILED_PRECONDITION. */
+  /** Permanently stops the unredeemed coupons among up to 10,000. The response lists the others. */
+  revokeCoupons(couponCodes: readonly string[], options?: CallOptions): Promise<api.RevokeCouponsResponse> {
+    return this.#invoke("write", catalogMethods.revokeCoupons, { couponCodes }, options);
+  }
+
+  /** Blocks or unblocks the placements of up to 10,000 shoppers, atomically and once per `requestId`. */
+  setAccountsBlocked(
+    request: Input<api.SetAccountsBlockedRequest>,
+    options?: CallOptions,
+  ): Promise<api.SetAccountsBlockedResponse> {
+    return this.#invoke("write", catalogMethods.setAccountsBlocked, request, options);
+  }
+
+  /**
+   * Adds `delta` to an item's stock, once per `requestId`. Without `allowShortfall`, a result below zero gives a final
+   * FAILED_PRECONDITION.
+   */
   adjustStock(request: Input<api.AdjustStockRequest>, options?: CallOptions): Promise<api.AdjustStockResponse> {
     return this.#invoke("write", catalogMethods.adjustStock, request, options);
   }
@@ -293,6 +307,22 @@ export class JorvikClient {
       (page) => this.#invoke("read", method, page, options),
       getRows,
     );
+  }
+
+  async *#listChanges<I extends Message & PageRequest & { clusterId: string }, O extends Message & Page, Row>(
+    method: DescMethodUnary<GenMessage<I>, GenMessage<O>>,
+    request: unknown,
+    getRows: (page: O) => Row[],
+    options: CallOptions | undefined,
+  ): Rows<Row> {
+    const message = parseInput(method.input, request);
+    // An empty ID would select the call's header, which shows nothing about a cursor from an earlier process.
+    message.clusterId ||= unknownClusterId;
+    try {
+      yield* this.#listRows(method, message, getRows, options);
+    } catch (error) {
+      throw this.#convertCursorError(error);
+    }
   }
 
   /** Gives OUT_OF_RANGE to the error of a listing or a watch whose cluster has been replaced. */

@@ -34,6 +34,8 @@ const requiredFields = {
   "jorvik.v1.AdjustStockRequest": ["requestId", "itemId", "delta"],
   "jorvik.v1.AdjustBalanceRequest": ["requestId", "shopperId", "delta"],
   "jorvik.v1.SetAvailabilityRequest": ["requestId", "itemIds"],
+  "jorvik.v1.RevokeCouponsRequest": ["couponCodes"],
+  "jorvik.v1.SetAccountsBlockedRequest": ["requestId", "shopperIds", "blocked"],
   "google.protobuf.Timestamp": ["seconds"],
 } as const;
 

@@ -191,6 +191,26 @@ test("a shop's calls, with TLS and a token", async (t) => {
     );
   });
 
+  await t.test("corrections reject orders, and are in the ledger", async () => {
+    await client.createItems([{ itemId: "vase", stock: 1 }]);
+    await client.createAccounts([{ shopperId: "bot", balance: 1000 }]);
+    await client.createCoupons(["LEAKED"]);
+    const requireRejection = async (expected: RejectReason, fields: { couponCode?: string; shopperId?: string }) => {
+      const result = await client.placeOrder({ ...createOrder(`vase-${expected}`, "vase"), ...fields });
+      assert.equal(result.status === "rejected" && result.outcome.rejectReason, expected);
+    };
+    assert.deepEqual((await client.revokeCoupons(["LEAKED", "absent"])).notFound, ["absent"]);
+    await requireRejection(RejectReason.COUPON_REVOKED, { couponCode: "LEAKED" });
+    await client.setAccountsBlocked({ requestId: "bots", shopperIds: ["bot"], blocked: true });
+    await requireRejection(RejectReason.ACCOUNT_BLOCKED, { shopperId: "bot" });
+    await client.placeOrder(createOrder("vase", "vase"));
+    await client.adjustStock({ requestId: "count", itemId: "vase", delta: -1, allowShortfall: true, reason: "broken" });
+    assert.equal((await client.getItem({ itemId: "vase" })).shortfall, 1n);
+    const entries = [];
+    for await (const { reason, delta } of client.listLedgerEntries({ itemId: "vase" })) entries.push([reason, delta]);
+    assert.deepEqual(entries, [["broken", -1n]]);
+  });
+
   await t.test("a shopper reads the balance and the newest orders", async () => {
     await client.createItems([{ itemId: "pen", stock: 3 }]);
     await client.createAccounts([{ shopperId: "carol", balance: 100 }]);

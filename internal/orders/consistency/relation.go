@@ -14,7 +14,7 @@ type Relation int
 
 // The relations, and their number.
 const (
-	relationStock      Relation = iota // By item: total_supplied − stock, and held or captured units that were not returned.
+	relationStock      Relation = iota // By item: total_supplied − stock + shortfall, and held or captured units that were not returned.
 	relationFunds                      // By shopper: total_funded − balance, and held or captured amounts, less refunds.
 	relationHold                       // By shopper, order, amount and state: orders, and holds.
 	relationCoupon                     // By code and order: orders, and coupons.
@@ -22,6 +22,7 @@ const (
 	relationCounter                    // By item or account: its counter, and its initial value.
 	relationAdjustment                 // By item or account: the stored sum of its adjustments, and their records.
 	relationCopy                       // By order, commit_ts and contents: the records that have a copy, and the copies in holds.
+	relationEntries                    // By request: the checksum in its record, and the hashes of its ledger entries.
 	RelationCount
 )
 
@@ -61,6 +62,8 @@ func DescribeMismatch(r Relation, key string, sums [2]int64) string {
 			return fmt.Sprintf("the hold of order %q has no copy of its record at commit_ts %s", fields[0], fields[1])
 		}
 		return fmt.Sprintf("the hold of order %q has a copy at commit_ts %s that is not its record", fields[0], fields[1])
+	case relationEntries:
+		return fmt.Sprintf("request_id %q at commit_ts %s: its ledger entries do not have the checksum of its record", fields[0], fields[2])
 	case relationHold:
 		state, _ := strconv.Atoi(fields[3]) // Formatted by addHoldTerm.
 		contents := fmt.Sprintf("shopper %q, amount %s, %s", fields[0], fields[2], jorvikv1.OrderState(state))
@@ -87,6 +90,8 @@ func DescribePurchaseKey(key string) string { return describePurchase(strings.Sp
 type BoundCollector interface {
 	AddPurchase(key string, entry PurchaseEntry)
 	AddRefund(commitTS keyspace.Timestamp, entry RefundEntry)
+	// AddShortfall takes the shortfall of an item, or the negative delta of an adjustment that has allowed one.
+	AddShortfall(itemID string, units int64)
 }
 
 // PurchaseEntry is a line of a held or captured order that has a limit.

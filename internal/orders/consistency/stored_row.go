@@ -52,7 +52,7 @@ func (v *Visitor) visitLedgerRow(row kv.Row, identifier string, tag schema.KeyTa
 	}
 	switch {
 	case tag == schema.TagNone && isItem:
-		v.VisitItem(&jorvikv1.Item{ItemId: identifier, Stock: row.Counter})
+		v.VisitItem(&jorvikv1.Item{ItemId: identifier, Stock: max(row.Counter, 0), Shortfall: max(-row.Counter, 0)})
 	case tag == schema.TagNone:
 		v.VisitAccount(&jorvikv1.Account{ShopperId: identifier, Balance: row.Counter})
 	case tag == schema.TagAdjusted:

@@ -13,9 +13,11 @@ import (
 // A summary is counts:uvarint{5} sum:u64 violation_count:uvarint entry*, with
 //
 //	entry = 1 key:bytes quantity:varint limit:varint | 2 commit_ts:u64 order_id:bytes contents_hash:bytes
+//	      | 3 item_id:bytes units:varint
 const (
 	entryPurchase byte = iota + 1
 	entryRefund
+	entryShortfall
 )
 
 // maxEntryBytes ends a summary. One more order adds at most 100 lines.
@@ -68,6 +70,10 @@ func (s *summarizer) AddRefund(commitTS keyspace.Timestamp, entry RefundEntry) {
 	s.entries = wire.AppendBytes(wire.AppendBytes(s.entries, entry.OrderID), entry.ContentsHash)
 }
 
+func (s *summarizer) AddShortfall(itemID string, units int64) {
+	s.entries = wire.AppendVarint(wire.AppendBytes(append(s.entries, entryShortfall), itemID), units)
+}
+
 // SummarizeRows is the kv.SummaryFunc of the cluster.
 func SummarizeRows(seed uint64, rows []kv.Row) (summary []byte, rowCount int) {
 	s := &summarizer{seed: seed}
@@ -98,6 +104,8 @@ func DecodeSummary(encoded []byte, bounds BoundCollector) (summary Summary, err 
 			bounds.AddPurchase(string(reader.Bytes()), PurchaseEntry{reader.Varint(), reader.Varint()})
 		case entryRefund:
 			bounds.AddRefund(keyspace.Timestamp(reader.Uint64()), RefundEntry{string(reader.Bytes()), string(reader.Bytes())})
+		case entryShortfall:
+			bounds.AddShortfall(string(reader.Bytes()), reader.Varint())
 		default:
 			reader.Fail()
 		}

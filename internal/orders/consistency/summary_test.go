@@ -19,6 +19,7 @@ type entryCounter int
 
 func (c *entryCounter) AddPurchase(string, PurchaseEntry)         { *c++ }
 func (c *entryCounter) AddRefund(keyspace.Timestamp, RefundEntry) { *c++ }
+func (c *entryCounter) AddShortfall(string, int64)                { *c++ }
 
 func summarizeAll(t *testing.T, rows []kv.Row) (total Summary, summaryCount int, entryCount entryCounter) {
 	for ; len(rows) > 0; summaryCount++ {

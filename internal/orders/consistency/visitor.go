@@ -39,7 +39,10 @@ func (v *Visitor) VisitItem(item *jorvikv1.Item) {
 	if item.Stock < 0 {
 		v.Violations.Add("item %q has negative stock %d", item.ItemId, item.Stock)
 	}
-	v.addTerm(relationStock, Left, item.TotalSupplied-item.Stock, item.ItemId)
+	if item.Shortfall != 0 && v.Bounds != nil {
+		v.Bounds.AddShortfall(item.ItemId, item.Shortfall)
+	}
+	v.addTerm(relationStock, Left, item.TotalSupplied-item.Stock+item.Shortfall, item.ItemId)
 }
 
 // VisitAccount takes a listed account.
@@ -148,8 +151,25 @@ func (v *Visitor) VisitAdjustmentSum(table keyspace.Table, identifier string, su
 }
 
 // VisitAdjustment implements schema.InternalRowVisitor.
-func (v *Visitor) VisitAdjustment(table keyspace.Table, identifier string, delta int64) {
+func (v *Visitor) VisitAdjustment(table keyspace.Table, identifier string, delta int64, allowsShortfall bool) {
 	v.addTerm(relationAdjustment, Right, delta, ledgerNames[table], identifier)
+	if allowsShortfall && delta < 0 && v.Bounds != nil {
+		v.Bounds.AddShortfall(identifier, delta)
+	}
+}
+
+// VisitEntryChecksum implements schema.InternalRowVisitor.
+func (v *Visitor) VisitEntryChecksum(request schema.RequestRef, checksum uint64) {
+	v.addEntryTerm(Left, request, checksum)
+}
+
+// VisitEntryRow implements schema.InternalRowVisitor.
+func (v *Visitor) VisitEntryRow(request schema.RequestRef, hash uint64) {
+	v.addEntryTerm(Right, request, hash)
+}
+
+func (v *Visitor) addEntryTerm(s Side, request schema.RequestRef, weight uint64) {
+	v.addTerm(relationEntries, s, int64(weight), request.ID, strconv.Itoa(int(request.Tag)), strconv.FormatUint(uint64(request.CommitTS), 10))
 }
 
 // VisitPurchaseCount implements schema.InternalRowVisitor.

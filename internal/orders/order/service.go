@@ -17,6 +17,7 @@ type (
 	DecodedPlacements = write.DecodedPlacements
 	Quota             = write.Quota
 	RequestBuffer     = write.RequestBuffer
+	Author            = write.Author
 	Batches           = write.Batches
 	BatchReply        = write.BatchReply
 	BatchRequest      = write.BatchRequest
@@ -69,6 +70,8 @@ type Config struct {
 // Service implements the API's calls.
 type Service struct {
 	*write.Writer
+	// Author serves the callers without a token.
+	Author
 	*query.Reader
 	*feed.Feed
 	*restore.Restorer
@@ -82,8 +85,10 @@ func NewService(config Config) *Service {
 	sharedLoop := runtime.NewLoop("order")
 	tracker := &restore.Tracker{Coordinator: coordinator, Metadata: metadata}
 	reader := &query.Reader{Config: query.Config{Runtime: runtime, Loop: sharedLoop, Coordinator: coordinator, Metadata: metadata}}
+	writer := write.NewWriter(write.Config{Runtime: runtime, Loop: sharedLoop, Coordinator: coordinator, Restores: tracker})
 	return &Service{
-		Writer: write.NewWriter(write.Config{Runtime: runtime, Loop: sharedLoop, Coordinator: coordinator, Restores: tracker}),
+		Writer: writer,
+		Author: writer.NewAuthor(""),
 		Reader: reader,
 		Feed: &feed.Feed{
 			Runtime:     runtime,

@@ -93,13 +93,13 @@ func (r *Reader) ListOrders(request *jorvikv1.ListOrdersRequest, done func(*jorv
 }
 
 // refuseFutureCursor keeps a listing from skipping the changes between its snapshot and cursor.
-func refuseFutureCursor(
+func refuseFutureCursor[Response interface{ GetSnapshotTs() uint64 }](
 	cursor keyspace.Timestamp,
-	done func(*jorvikv1.ListOrdersResponse, error),
-) func(*jorvikv1.ListOrdersResponse, error) {
-	return func(response *jorvikv1.ListOrdersResponse, err error) {
+	done func(Response, error),
+) func(Response, error) {
+	return func(response Response, err error) {
 		if snapshotTS := keyspace.Timestamp(response.GetSnapshotTs()); err == nil && snapshotTS < cursor {
-			response, err = nil, NewFutureCursorError("changed_after_ts", cursor, snapshotTS)
+			response, err = *new(Response), NewFutureCursorError("changed_after_ts", cursor, snapshotTS)
 		}
 		done(response, err)
 	}

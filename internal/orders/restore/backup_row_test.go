@@ -37,8 +37,8 @@ func listStoredRows(request *jorvikv1.PlaceOrderRequest) []kv.Row {
 	rows := []kv.Row{
 		{Key: orderKey, Kind: kv.RowFence, Value: schema.AbortedFence},
 		{Key: orderKey, Kind: kv.RowFence, Value: rules.BuildRejectionFence(request, 1, kv.StatusOutOfBounds)},
-		{Key: adjustmentKey, Kind: kv.RowValue, CommitTS: 7, Value: schema.EncodeAdjustment(schema.AdjustmentApplied, schema.TableShopper, request.ShopperId, -1)},
-		{Key: adjustmentKey, Kind: kv.RowFence, Value: schema.EncodeAdjustment(schema.AdjustmentNotFound, schema.TableShopper, request.ShopperId, -1)},
+		{Key: adjustmentKey, Kind: kv.RowValue, CommitTS: 7, Value: schema.EncodeAdjustment(schema.AdjustmentApplied, schema.TableShopper, request.ShopperId, -1, false)},
+		{Key: adjustmentKey, Kind: kv.RowFence, Value: schema.EncodeAdjustment(schema.AdjustmentNotFound, schema.TableShopper, request.ShopperId, -1, false)},
 		{Key: a.BuildTaggedKey(schema.TableStock, request.Lines[0].ItemId, schema.TagAdjusted), Kind: kv.RowCounter, Counter: -math.MaxInt64},
 		{Key: a.BuildTaggedKey(schema.TableShopper, request.ShopperId, schema.TagInitial), Kind: kv.RowValue, CommitTS: 1, Value: wire.AppendUvarint(nil, 300)},
 	}
@@ -86,21 +86,22 @@ func TestBackupRowsWithValidChecksumsAreValidated(t *testing.T) {
 		row      kv.Row
 		expected string
 	}{
-		"oversized value":     {kv.Row{Key: couponKey, Kind: kv.RowValue, CommitTS: 1, Value: make([]byte, kv.MaxValueSize)}, "value has 65536 bytes"},
-		"oversized key":       {kv.Row{Key: a.BuildPurchasedKey("s", "", strings.Repeat("i", kv.MaxKeySize)), Kind: kv.RowCounter}, "key has 1032 bytes"},
-		"empty key":           {kv.Row{Kind: kv.RowFence}, "key has 0 bytes"},
-		"absent row":          {kv.Row{Key: couponKey}, "malformed"},
-		"no commit_ts":        {kv.Row{Key: couponKey, Kind: kv.RowValue}, "commit_ts is 0"},
-		"after the snapshot":  {kv.Row{Key: couponKey, Kind: kv.RowValue, CommitTS: backupTS + 1}, "commit_ts is 10"},
-		"unknown table":       {kv.Row{Key: a.BuildKey(schema.TableAdjustment+1, "x"), Kind: kv.RowValue, CommitTS: 1}, notStored},
-		"wrong hash":          {kv.Row{Key: append(couponKey, 'x'), Kind: kv.RowValue, CommitTS: 1}, notStored},
-		"open marker":         {kv.Row{Key: schema.OpenMarkerKeys[1], Kind: kv.RowFence}, notStored},
-		"restore marker":      {kv.Row{Key: schema.RestoreMarkerKey, Kind: kv.RowFence}, notStored},
-		"negative stock":      {kv.Row{Key: stockKey, Kind: kv.RowCounter, Counter: -1}, notStored},
-		"value for a counter": {kv.Row{Key: stockKey, Kind: kv.RowValue, CommitTS: 1}, notStored},
-		"counter for a value": {kv.Row{Key: couponKey, Kind: kv.RowCounter}, notStored},
-		"malformed order":     {kv.Row{Key: a.BuildKey(schema.TableOrder, "o"), Kind: kv.RowValue, CommitTS: 1, Value: []byte("record")}, notStored},
-		"malformed hold":      {kv.Row{Key: a.BuildHoldKey("s", "o"), Kind: kv.RowValue, CommitTS: 1}, notStored},
+		"oversized value":       {kv.Row{Key: couponKey, Kind: kv.RowValue, CommitTS: 1, Value: make([]byte, kv.MaxValueSize)}, "value has 65536 bytes"},
+		"oversized key":         {kv.Row{Key: a.BuildPurchasedKey("s", "", strings.Repeat("i", kv.MaxKeySize)), Kind: kv.RowCounter}, "key has 1032 bytes"},
+		"empty key":             {kv.Row{Kind: kv.RowFence}, "key has 0 bytes"},
+		"absent row":            {kv.Row{Key: couponKey}, "malformed"},
+		"no commit_ts":          {kv.Row{Key: couponKey, Kind: kv.RowValue}, "commit_ts is 0"},
+		"after the snapshot":    {kv.Row{Key: couponKey, Kind: kv.RowValue, CommitTS: backupTS + 1}, "commit_ts is 10"},
+		"unknown table":         {kv.Row{Key: a.BuildKey(schema.TableAdjustment+1, "x"), Kind: kv.RowValue, CommitTS: 1}, notStored},
+		"wrong hash":            {kv.Row{Key: append(couponKey, 'x'), Kind: kv.RowValue, CommitTS: 1}, notStored},
+		"open marker":           {kv.Row{Key: schema.OpenMarkerKeys[1], Kind: kv.RowFence}, notStored},
+		"restore marker":        {kv.Row{Key: schema.RestoreMarkerKey, Kind: kv.RowFence}, notStored},
+		"overflowing shortfall": {kv.Row{Key: stockKey, Kind: kv.RowCounter, Counter: math.MinInt64}, notStored},
+		"negative balance":      {kv.Row{Key: schema.AppendKey(nil, schema.TableShopper, "alice"), Kind: kv.RowCounter, Counter: -1}, notStored},
+		"value for a counter":   {kv.Row{Key: stockKey, Kind: kv.RowValue, CommitTS: 1}, notStored},
+		"counter for a value":   {kv.Row{Key: couponKey, Kind: kv.RowCounter}, notStored},
+		"malformed order":       {kv.Row{Key: a.BuildKey(schema.TableOrder, "o"), Kind: kv.RowValue, CommitTS: 1, Value: []byte("record")}, notStored},
+		"malformed hold":        {kv.Row{Key: a.BuildHoldKey("s", "o"), Kind: kv.RowValue, CommitTS: 1}, notStored},
 	} {
 		require.ErrorContains(t, validateBackupRow(backupTS, AppendBackupRow(nil, backupTS, test.row)), test.expected, name)
 	}

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/orders/apierror"
 	"github.com/jorvik-market/jorvik/internal/orders/schema"
@@ -18,11 +19,16 @@ type Adjustment struct {
 	Kind                  schema.LedgerKind
 	RequestID, Identifier string
 	Delta                 int64
+	AllowsShortfall       bool
+	Attribution
 }
 
-// Validate returns an INVALID_ARGUMENT error unless the identifiers are well formed.
+// Validate returns an INVALID_ARGUMENT error unless the identifiers and the reason are well formed.
 func (a *Adjustment) Validate() error {
-	return cmp.Or(schema.ValidateIdentifier("request_id", a.RequestID), schema.ValidateIdentifier(a.Kind.IdentifierField, a.Identifier))
+	return cmp.Or(
+		schema.ValidateIdentifier("request_id", a.RequestID),
+		schema.ValidateIdentifier(a.Kind.IdentifierField, a.Identifier),
+		schema.ValidateReason(a.Reason))
 }
 
 // BuildRequestKey returns the key of the adjustment's record or fence.
@@ -30,13 +36,18 @@ func (a *Adjustment) BuildRequestKey() []byte {
 	return schema.AppendKey(nil, schema.TableAdjustment, a.RequestID)
 }
 
-// BuildInitialKey returns the key of the immutable initial value, on which the bound of the adjusted counter depends.
-func (a *Adjustment) BuildInitialKey() []byte {
-	return new(schema.Arena).BuildTaggedKey(a.Kind.Table, a.Identifier, schema.TagInitial)
+// BuildReadKeys returns the key of the immutable initial value, on which the bound of the adjusted
+// counter depends, and the key of that counter, which exists after the first adjustment.
+func (a *Adjustment) BuildReadKeys() [][]byte {
+	var keys schema.Arena
+	return [][]byte{
+		keys.BuildTaggedKey(a.Kind.Table, a.Identifier, schema.TagInitial),
+		keys.BuildTaggedKey(a.Kind.Table, a.Identifier, schema.TagAdjusted),
+	}
 }
 
-// BuildMutations takes the row of BuildInitialKey. It returns either the transaction, or the fence of a refused request.
-func (a *Adjustment) BuildMutations(initialRow kv.Row) (mutations []kv.Mutation, fence []byte, err error) {
+// BuildMutations takes the rows of BuildReadKeys. It returns either the transaction, or the fence of a refused request.
+func (a *Adjustment) BuildMutations(initialRow, adjustedRow kv.Row) (mutations []kv.Mutation, fence []byte, err error) {
 	switch {
 	case initialRow.Kind != kv.RowValue:
 		return nil, a.encodeResult(schema.AdjustmentNotFound), nil
@@ -55,14 +66,30 @@ func (a *Adjustment) BuildMutations(initialRow kv.Row) (mutations []kv.Mutation,
 	counter := newAddition(keys.BuildKey(a.Kind.Table, a.Identifier), a.Delta)
 	if a.Delta < 0 {
 		adjusted.Bound = -initial
-		counter.Kind = kv.AddOrCreate // It exists, and an item's availability does not apply.
+		counter.Kind = kv.AddOrCreate // It exists, and its gate does not apply.
+		if a.AllowsShortfall {
+			counter.Kind = kv.AddUnbounded
+		}
 	}
 	record := kv.Mutation{Kind: kv.Insert, Key: a.BuildRequestKey(), Value: a.encodeResult(schema.AdjustmentApplied)}
-	return []kv.Mutation{record, counter, adjusted}, nil, nil
+	rank := schema.RankLater
+	if adjustedRow.Kind == kv.RowAbsent {
+		rank = schema.RankFirst
+	}
+	return a.appendEntries([]kv.Mutation{record, counter, adjusted}, 0, rank, a.buildEntry()), nil, nil
+}
+
+func (a *Adjustment) buildEntry() *jorvikv1.LedgerEntry {
+	if a.Kind.Table == schema.TableShopper {
+		return &jorvikv1.LedgerEntry{Kind: jorvikv1.LedgerEntryKind_LEDGER_ENTRY_KIND_BALANCE_ADJUSTMENT, ShopperId: a.Identifier, Delta: a.Delta}
+	}
+	return &jorvikv1.LedgerEntry{
+		Kind: jorvikv1.LedgerEntryKind_LEDGER_ENTRY_KIND_STOCK_ADJUSTMENT, ItemId: a.Identifier, Delta: a.Delta, AllowShortfall: a.AllowsShortfall,
+	}
 }
 
 func (a *Adjustment) encodeResult(result schema.AdjustmentResult) []byte {
-	return schema.EncodeAdjustment(result, a.Kind.Table, a.Identifier, a.Delta)
+	return schema.EncodeAdjustment(result, a.Kind.Table, a.Identifier, a.Delta, a.AllowsShortfall)
 }
 
 // BuildFence returns the fence for the failure of a mutation, or nil if no business rule has failed.
@@ -75,7 +102,7 @@ func (a *Adjustment) BuildFence(_ int, failure kv.Status) []byte {
 
 // DecodeResult returns the error that the stored record or fence of the request ID gives this request, if any.
 func (a *Adjustment) DecodeResult(stored []byte) error {
-	switch {
+	switch stored = schema.GetRequestResult(stored); {
 	case bytes.Equal(stored, a.encodeResult(schema.AdjustmentApplied)):
 		return nil
 	case bytes.Equal(stored, a.encodeResult(schema.AdjustmentNotFound)):
@@ -84,6 +111,8 @@ func (a *Adjustment) DecodeResult(stored []byte) error {
 		violation := a.Kind.CounterField + " negative"
 		if a.Delta > 0 {
 			violation = a.Kind.TotalField + " overflow"
+		} else if a.AllowsShortfall {
+			violation = a.Kind.TotalField + " negative"
 		}
 		return status.Errorf(codes.FailedPrecondition, "request_id %q failed: delta %d would have made %s for %s %q",
 			a.RequestID, a.Delta, violation, a.Kind.IdentifierField, a.Identifier)

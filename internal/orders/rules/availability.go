@@ -31,7 +31,8 @@ const (
 
 // AvailabilityPatch is a valid SetAvailability request, except that it may set no field.
 type AvailabilityPatch struct {
-	requestID string
+	attribution Attribution
+	requestID   string
 	// itemIDs is sorted, and has no duplicate.
 	itemIDs []string
 	// values is zero outside fields.
@@ -39,12 +40,16 @@ type AvailabilityPatch struct {
 	fields gateFields
 }
 
-// ParseAvailability validates request, and returns its patch.
-func ParseAvailability(request *jorvikv1.SetAvailabilityRequest) (*AvailabilityPatch, error) {
+// ParseAvailability validates request, which tokenName has sent, and returns its patch.
+func ParseAvailability(request *jorvikv1.SetAvailabilityRequest, tokenName string) (*AvailabilityPatch, error) {
 	opensAt, opensErr := parseTime("opens_at", request.OpensAt)
 	closesAt, closesErr := parseTime("closes_at", request.ClosesAt)
 	values := kv.Gate{OpensAt: opensAt, ClosesAt: closesAt, IsPaused: request.GetPaused()}
-	switch err := cmp.Or(schema.ValidateIdentifier("request_id", request.RequestId), schema.ValidateIdentifiers("item_ids", request.ItemIds), opensErr, closesErr); {
+	switch err := cmp.Or(
+		schema.ValidateIdentifier("request_id", request.RequestId),
+		schema.ValidateIdentifiers("item_ids", request.ItemIds),
+		schema.ValidateReason(request.Reason), opensErr, closesErr,
+	); {
 	case err != nil:
 		return nil, err
 	case len(request.ItemIds) == 0:
@@ -61,9 +66,10 @@ func ParseAvailability(request *jorvikv1.SetAvailabilityRequest) (*AvailabilityP
 		)
 	}
 	patch := &AvailabilityPatch{
-		requestID: request.RequestId,
-		itemIDs:   slices.Compact(slices.Sorted(slices.Values(request.ItemIds))),
-		values:    values,
+		attribution: Attribution{tokenName, request.Reason},
+		requestID:   request.RequestId,
+		itemIDs:     slices.Compact(slices.Sorted(slices.Values(request.ItemIds))),
+		values:      values,
 	}
 	if request.OpensAt != nil || request.ClearOpensAt {
 		patch.fields |= fieldOpensAt
@@ -112,6 +118,7 @@ func (p *AvailabilityPatch) BuildStockKeys() [][]byte {
 func (p *AvailabilityPatch) BuildMutations(counters []kv.Row) (mutations []kv.Mutation, fence []byte, err error) {
 	mutations = append(make([]kv.Mutation, 0, 1+len(counters)),
 		kv.Mutation{Kind: kv.Insert, Key: p.BuildRequestKey(), Value: p.encodeResult(schema.AdjustmentApplied, "")})
+	entries := make([]*jorvikv1.LedgerEntry, len(counters))
 	for index, counter := range counters {
 		itemID := p.itemIDs[index]
 		if counter.Kind == kv.RowAbsent {
@@ -128,8 +135,12 @@ func (p *AvailabilityPatch) BuildMutations(counters []kv.Row) (mutations []kv.Mu
 		mutations = append(mutations, kv.Mutation{
 			Kind: kv.SetGate, Key: schema.AppendKey(nil, schema.TableStock, itemID), Expected: current.Encode(), Value: patched.Encode(),
 		})
+		entries[index] = &jorvikv1.LedgerEntry{
+			Kind: jorvikv1.LedgerEntryKind_LEDGER_ENTRY_KIND_AVAILABILITY, ItemId: itemID,
+			OpensAt: schema.FormatTime(patched.OpensAt), ClosesAt: schema.FormatTime(patched.ClosesAt), Paused: patched.IsPaused,
+		}
 	}
-	return mutations, nil, nil
+	return p.attribution.appendEntries(mutations, 0, schema.RankLater, entries...), nil, nil
 }
 
 // encodeResult returns the record or the fence of the request. It begins like an adjustment's: the result, and a
@@ -140,9 +151,13 @@ func (p *AvailabilityPatch) encodeResult(result schema.AdjustmentResult, itemID 
 
 // identifyContents returns the zero and the hash. Releases up to 09c3f79 set all three fields, and hashed no fieldSet.
 func (p *AvailabilityPatch) identifyContents(fieldSet ...byte) []byte {
-	contents := wire.AppendBytes(nil, append(p.values.Encode(), fieldSet...))
-	for _, itemID := range p.itemIDs {
-		contents = wire.AppendBytes(contents, itemID)
+	return identifyGateChange(append(p.values.Encode(), fieldSet...), p.itemIDs)
+}
+
+func identifyGateChange(patch []byte, fields []string) []byte {
+	contents := wire.AppendBytes(nil, patch)
+	for _, field := range fields {
+		contents = wire.AppendBytes(contents, field)
 	}
 	hash := sha256.Sum256(contents)
 	return append([]byte{0}, hash[:]...)
@@ -150,7 +165,7 @@ func (p *AvailabilityPatch) identifyContents(fieldSet ...byte) []byte {
 
 // DecodeResult returns the error that the stored record or fence of the request ID gives this request, if any.
 func (p *AvailabilityPatch) DecodeResult(stored []byte) error {
-	reader := wire.NewReader(stored)
+	reader := wire.NewReader(schema.GetRequestResult(stored))
 	result, rest := schema.AdjustmentResult(reader.Byte()), reader.Rest()
 	itemID, isMatch := bytes.CutPrefix(rest, p.identifyContents(byte(p.fields)))
 	if !isMatch {

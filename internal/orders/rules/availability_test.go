@@ -24,7 +24,7 @@ func TestResumptionOfAnEarlierReleaseReplays(t *testing.T) {
 		{&jorvikv1.SetAvailabilityRequest{Paused: new(true)}, codes.AlreadyExists},
 	} {
 		test.request.RequestId, test.request.ItemIds = "r", []string{"lamp"}
-		patch, err := ParseAvailability(test.request)
+		patch, err := ParseAvailability(test.request, "")
 		require.NoError(t, err)
 		require.Equal(t, test.expected, status.Code(patch.DecodeResult(stored)), test.request)
 	}

@@ -1,24 +1,26 @@
 package rules
 
 import (
+	"slices"
+
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/orders/apierror"
 	"github.com/jorvik-market/jorvik/internal/orders/schema"
 )
 
-// Creation is a valid Create call: one transaction for each identifier, with an equal share of Mutations.
-// A transaction ends with kv.StatusExists if its row exists.
-type Creation struct {
+// RowBatch is a valid Create or RevokeCoupons call: one transaction for each identifier, with an equal share of Mutations.
+// A creation ends with kv.StatusExists if its row exists.
+type RowBatch struct {
 	Identifiers []string
 	Mutations   []kv.Mutation
 }
 
 // BuildItemCreation validates request, and returns its transactions.
-func BuildItemCreation(request *jorvikv1.CreateItemsRequest) (Creation, error) {
+func BuildItemCreation(request *jorvikv1.CreateItemsRequest) (RowBatch, error) {
 	for index, item := range request.Items {
 		if item.GetOpensAt() != nil || item.GetClosesAt() != nil || item.GetPaused() {
-			return Creation{}, apierror.NewInvalidError("items[%d] has opens_at, closes_at or paused, but a new item is on sale at once; "+
+			return RowBatch{}, apierror.NewInvalidError("items[%d] has opens_at, closes_at or paused, but a new item is on sale at once; "+
 				"create it with stock 0, then call SetAvailability and AdjustStock", index)
 		}
 	}
@@ -28,23 +30,36 @@ func BuildItemCreation(request *jorvikv1.CreateItemsRequest) (Creation, error) {
 }
 
 // BuildAccountCreation validates request, and returns its transactions.
-func BuildAccountCreation(request *jorvikv1.CreateAccountsRequest) (Creation, error) {
+func BuildAccountCreation(request *jorvikv1.CreateAccountsRequest) (RowBatch, error) {
+	if index := slices.IndexFunc(request.Accounts, (*jorvikv1.Account).GetBlocked); index >= 0 {
+		return RowBatch{}, apierror.NewInvalidError("accounts[%d] has blocked, but a new account can order at once; "+
+			"create it with balance 0, then call SetAccountsBlocked and AdjustBalance", index)
+	}
 	return buildLedgerCreation(schema.AccountLedger, "accounts", len(request.Accounts), func(index int) (string, int64) {
 		return request.Accounts[index].GetShopperId(), request.Accounts[index].GetBalance()
 	})
 }
 
 // BuildCouponCreation validates request, and returns its transactions.
-func BuildCouponCreation(request *jorvikv1.CreateCouponsRequest) (Creation, error) {
-	if err := schema.ValidateIdentifiers("coupon_codes", request.CouponCodes); err != nil {
-		return Creation{}, err
+func BuildCouponCreation(request *jorvikv1.CreateCouponsRequest) (RowBatch, error) {
+	return buildCouponBatch(request.CouponCodes, kv.Insert, nil)
+}
+
+// BuildRevocation validates request, and returns its transactions, each of which expects an unredeemed coupon.
+func BuildRevocation(request *jorvikv1.RevokeCouponsRequest) (RowBatch, error) {
+	return buildCouponBatch(request.CouponCodes, kv.CompareAndPut, []byte(kv.ClosedValue))
+}
+
+func buildCouponBatch(couponCodes []string, kind kv.MutationKind, value []byte) (RowBatch, error) {
+	if err := schema.ValidateIdentifiers("coupon_codes", couponCodes); err != nil {
+		return RowBatch{}, err
 	}
-	a := schema.NewArena(request.CouponCodes, 1)
-	mutations := make([]kv.Mutation, len(request.CouponCodes))
-	for index, code := range request.CouponCodes {
-		mutations[index] = kv.Mutation{Kind: kv.Insert, Key: a.BuildKey(schema.TableCoupon, code)}
+	a := schema.NewArena(couponCodes, 1)
+	mutations := make([]kv.Mutation, len(couponCodes))
+	for index, code := range couponCodes {
+		mutations[index] = kv.Mutation{Kind: kind, Key: a.BuildKey(schema.TableCoupon, code), Value: value}
 	}
-	return Creation{request.CouponCodes, mutations}, nil
+	return RowBatch{couponCodes, mutations}, nil
 }
 
 // buildLedgerCreation makes each ledger's initial value the primary, since a primary cannot be a counter.
@@ -53,9 +68,9 @@ func buildLedgerCreation(
 	field string,
 	rowCount int,
 	getRow func(index int) (identifier string, initial int64),
-) (Creation, error) {
+) (RowBatch, error) {
 	if err := schema.ValidateBatchSize(field, rowCount); err != nil {
-		return Creation{}, err
+		return RowBatch{}, err
 	}
 	identifiers := make([]string, rowCount)
 	fieldFormat := field + "[%d]." + kind.IdentifierField
@@ -66,7 +81,7 @@ func buildLedgerCreation(
 			err = apierror.NewInvalidError("%s[%d].%s is %d; the minimum is 0", field, index, kind.CounterField, initial)
 		}
 		if err != nil {
-			return Creation{}, err
+			return RowBatch{}, err
 		}
 		identifiers[index] = identifier
 	}
@@ -79,5 +94,5 @@ func buildLedgerCreation(
 			kv.Mutation{Kind: kv.Insert, Key: a.BuildTaggedKey(kind.Table, identifier, schema.TagInitial), Value: value},
 			kv.Mutation{Kind: kv.CreateCounter, Key: a.BuildKey(kind.Table, identifier), Delta: initial})
 	}
-	return Creation{identifiers, mutations}, nil
+	return RowBatch{identifiers, mutations}, nil
 }

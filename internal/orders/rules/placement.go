@@ -31,7 +31,7 @@ func AppendPlacementMutations(mutations []kv.Mutation, a *schema.Arena, request 
 		add(kv.CompareAndPut, a.BuildKey(schema.TableCoupon, request.CouponCode)).Value = orderKey[keyspace.PrefixSize:]
 	}
 	balance := add(kv.Add, a.BuildKey(schema.TableShopper, request.ShopperId))
-	balance.Delta, balance.Bound = -request.Amount, getBound(-request.Amount)
+	balance.Delta, balance.Bound, balance.ObeysGate = -request.Amount, getBound(-request.Amount), request.Amount == 0
 	balance.Value = a.Commit(schema.AppendHold(a.Buffer, request.ShopperId, request.Amount, record))
 	for _, line := range request.Lines {
 		if line.PerShopperLimit > 0 {
@@ -71,14 +71,14 @@ func classifyRejection(
 	mutationIndex int,
 	failure kv.Status,
 ) (reason jorvikv1.RejectReason, itemID string) {
-	selectReason := func(ifAbsent, otherwise jorvikv1.RejectReason) jorvikv1.RejectReason {
+	selectReason := func(ifAbsent, ifClosed, otherwise jorvikv1.RejectReason) jorvikv1.RejectReason {
 		switch failure {
 		case kv.StatusNotFound:
 			return ifAbsent
 		case kv.StatusReserved:
 			return jorvikv1.RejectReason_REJECT_REASON_STOCK_RESERVED
 		case kv.StatusClosed:
-			return jorvikv1.RejectReason_REJECT_REASON_NOT_ON_SALE
+			return ifClosed
 		default:
 			return otherwise
 		}
@@ -93,13 +93,19 @@ func classifyRejection(
 	case mutationIndex <= len(request.Lines):
 		return selectReason(
 			jorvikv1.RejectReason_REJECT_REASON_ITEM_NOT_FOUND,
+			jorvikv1.RejectReason_REJECT_REASON_NOT_ON_SALE,
 			jorvikv1.RejectReason_REJECT_REASON_SOLD_OUT,
 		), request.Lines[mutationIndex-1].ItemId
 	case mutationIndex < balanceIndex:
-		return selectReason(jorvikv1.RejectReason_REJECT_REASON_COUPON_NOT_FOUND, jorvikv1.RejectReason_REJECT_REASON_COUPON_REDEEMED), ""
+		return selectReason(
+			jorvikv1.RejectReason_REJECT_REASON_COUPON_NOT_FOUND,
+			jorvikv1.RejectReason_REJECT_REASON_COUPON_REVOKED,
+			jorvikv1.RejectReason_REJECT_REASON_COUPON_REDEEMED,
+		), ""
 	case mutationIndex == balanceIndex:
 		return selectReason(
 			jorvikv1.RejectReason_REJECT_REASON_ACCOUNT_NOT_FOUND,
+			jorvikv1.RejectReason_REJECT_REASON_ACCOUNT_BLOCKED,
 			jorvikv1.RejectReason_REJECT_REASON_INSUFFICIENT_FUNDS,
 		), ""
 	}

@@ -15,7 +15,8 @@ import (
 
 // ValidateRefund returns an INVALID_ARGUMENT error unless request is well formed.
 func ValidateRefund(request *jorvikv1.RefundOrderRequest) error {
-	switch err := cmp.Or(schema.ValidateIdentifier("request_id", request.RequestId), schema.ValidateIdentifier("order_id", request.OrderId)); {
+	switch err := cmp.Or(schema.ValidateIdentifier("request_id", request.RequestId), schema.ValidateIdentifier("order_id", request.OrderId),
+		schema.ValidateReason(request.Reason)); {
 	case err != nil:
 		return err
 	case request.Amount < 0:
@@ -74,7 +75,13 @@ func AddRefund(order *jorvikv1.Order, request *jorvikv1.RefundOrderRequest) bool
 
 // BuildRefund returns the mutations that replace stored with refunded, to which AddRefund has added request.
 // record is the refund's own row, at refundKey.
-func BuildRefund(request *jorvikv1.RefundOrderRequest, stored kv.Row, refunded *jorvikv1.Order, refundKey, record []byte) []kv.Mutation {
+func BuildRefund(
+	request *jorvikv1.RefundOrderRequest,
+	attribution Attribution,
+	stored kv.Row,
+	refunded *jorvikv1.Order,
+	refundKey, record []byte,
+) []kv.Mutation {
 	var a schema.Arena
 	orderRecord := schema.EncodeRefundedRecord(stored.Value, refunded)
 	balance := newAddition(a.BuildKey(schema.TableShopper, refunded.ShopperId), request.Amount)
@@ -94,7 +101,7 @@ func BuildRefund(request *jorvikv1.RefundOrderRequest, stored kv.Row, refunded *
 			mutations = appendLineReturn(mutations, &a, refunded, line, quantity)
 		}
 	}
-	return mutations
+	return attribution.AppendReturnEntry(mutations, 1, jorvikv1.LedgerEntryKind_LEDGER_ENTRY_KIND_REFUND, refunded, request.Amount, request.ReturnedLines)
 }
 
 // DecodeRefundFence returns the error that the fence of its request ID gives request.

@@ -46,6 +46,17 @@ func ValidateElement(fieldFormat string, index int, identifier string) error {
 	return nil
 }
 
+// ValidateReason returns an INVALID_ARGUMENT error unless reason is empty, or one line of text within its limit.
+func ValidateReason(reason string) error {
+	if len(reason) > jorvikv1.MaxReasonSize {
+		return apierror.NewInvalidError("reason has %d bytes; the maximum is %d", len(reason), jorvikv1.MaxReasonSize)
+	}
+	if defect := findTextDefect(reason); defect != "" {
+		return apierror.NewInvalidError("reason %s", defect)
+	}
+	return nil
+}
+
 func findIdentifierDefect(identifier string) string {
 	switch {
 	case identifier == "":
@@ -54,10 +65,16 @@ func findIdentifierDefect(identifier string) string {
 		return fmt.Sprintf("has %d bytes; the maximum is %d", len(identifier), jorvikv1.MaxIdentifierSize)
 	case isPrintableASCII(identifier):
 		return ""
-	case !utf8.ValidString(identifier):
-		return fmt.Sprintf("%q is not valid UTF-8", identifier)
-	case strings.ContainsFunc(identifier, unicode.IsControl):
-		return fmt.Sprintf("%q contains a control character", identifier)
+	}
+	return findTextDefect(identifier)
+}
+
+func findTextDefect(text string) string {
+	switch {
+	case !utf8.ValidString(text):
+		return fmt.Sprintf("%q is not valid UTF-8", text)
+	case strings.ContainsFunc(text, unicode.IsControl):
+		return fmt.Sprintf("%q contains a control character", text)
 	}
 	return ""
 }

@@ -3,12 +3,11 @@ package schema
 import (
 	"bytes"
 	"crypto/sha256"
+	"math"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
-	"github.com/jorvik-market/jorvik/internal/base/wire"
 	"github.com/jorvik-market/jorvik/internal/kv"
-	"github.com/jorvik-market/jorvik/internal/orders/apierror"
 )
 
 // InternalRowVisitor receives what no listing shows. The table of a counter is TableStock or TableShopper.
@@ -16,11 +15,20 @@ type InternalRowVisitor interface {
 	VisitCounter(table keyspace.Table, identifier string)
 	VisitInitialValue(table keyspace.Table, identifier string)
 	VisitAdjustmentSum(table keyspace.Table, identifier string, sum int64)
-	VisitAdjustment(table keyspace.Table, identifier string, delta int64)
+	VisitAdjustment(table keyspace.Table, identifier string, delta int64, allowsShortfall bool)
 	VisitPurchaseCount(shopperID, saleID, itemID string, count int64)
 	VisitRefund(commitTS keyspace.Timestamp, contentsHash []byte)
 	// VisitCopiedRecord takes a record in TableOrder that says that it has a copy, or such a copy in TableShopper.
 	VisitCopiedRecord(table keyspace.Table, orderID string, commitTS keyspace.Timestamp, record []byte)
+	VisitEntryChecksum(request RequestRef, checksum uint64)
+	VisitEntryRow(request RequestRef, hash uint64)
+}
+
+// RequestRef identifies an applied request. Tag is that of its record's key, and selects the namespace of ID.
+type RequestRef struct {
+	ID       string
+	Tag      KeyTag
+	CommitTS keyspace.Timestamp
 }
 
 // VisitInternalRow passes a row that IsStorableRow accepts to visitor, if it has a method for that kind.
@@ -56,16 +64,26 @@ func VisitInternalRow(row kv.Row, visitor InternalRowVisitor) error {
 
 func visitRequestRecord(row kv.Row, visitor InternalRowVisitor) error {
 	requestID, tag, _ := SplitKey(row.Key)
-	reader := wire.NewReader(row.Value)
-	reader.Byte() // Only an applied request has a value.
-	if tag == TagRefund {
-		visitor.VisitRefund(row.CommitTS, reader.Rest())
-	} else if table := keyspace.Table(reader.Byte()); table != 0 { // SetAvailability has no table.
-		delta := reader.Varint()
-		visitor.VisitAdjustment(table, string(reader.Rest()), delta)
+	if tag == TagEntry {
+		stored, err := decodeEntryRow(row)
+		if err == nil {
+			visitor.VisitEntryRow(RequestRef{stored.RequestId, stored.requestTag, row.CommitTS}, HashEntryRow(row.Key, row.Value))
+		}
+		return err
 	}
-	if reader.Err() != nil {
-		return apierror.NewCorruptionError("record of request_id", string(requestID))
+	record, checksum, isListed := splitListedRecord(row.Value)
+	if isListed {
+		visitor.VisitEntryChecksum(RequestRef{string(requestID), tag, row.CommitTS}, checksum)
+	}
+	switch entry, err := decodeRequestRecord(row); {
+	case err != nil:
+		return err
+	case tag == TagRefund:
+		visitor.VisitRefund(row.CommitTS, record[1:])
+	case entry.ItemId != "":
+		visitor.VisitAdjustment(TableStock, entry.ItemId, entry.Delta, entry.AllowShortfall)
+	case entry.ShopperId != "":
+		visitor.VisitAdjustment(TableShopper, entry.ShopperId, entry.Delta, false)
 	}
 	return nil
 }
@@ -102,11 +120,13 @@ func IsStorableRow(row kv.Row) bool {
 		_, err = DecodeInitial(identifier, row.Value)
 	case table == TableShopper && tag == TagHold && row.Kind == kv.RowValue:
 		_, _, err = DecodeOrderOfHold(row)
-	case row.Kind == kv.RowCounter && len(row.Value) > 0:
-		_, err = kv.DecodeGate(row.Value)
-		return err == nil && table == TableStock && tag == TagNone && row.Counter >= 0
+	case isLedger && row.Kind == kv.RowCounter && tag == TagNone:
+		_, err = DecodeAvailability(identifier, row.Value)
+		return err == nil && (row.Counter >= 0 || table == TableStock && row.Counter > math.MinInt64)
 	case isLedger && row.Kind == kv.RowCounter:
-		return tag == TagAdjusted || row.Counter >= 0 && (tag == TagNone || tag == TagPurchased && table == TableShopper)
+		return len(row.Value) == 0 && (tag == TagAdjusted || row.Counter >= 0 && tag == TagPurchased && table == TableShopper)
+	case table == TableAdjustment && tag == TagEntry && row.Kind == kv.RowValue:
+		_, err = decodeEntryRow(row)
 	case table == TableAdjustment:
 		return row.Kind != kv.RowCounter && (tag == TagNone || tag == TagRefund && len(row.Key) == len(untaggedKey)+1)
 	default:

@@ -54,6 +54,8 @@ const (
 	TagHold                    // Value, followed by the order ID.
 	TagPurchased               // Counter, followed by the sale ID, 0x00 and the item ID.
 	TagRefund                  // Value or fence, in TableAdjustment: the result of a refund.
+	_
+	TagEntry // Value, in TableAdjustment: a ledger entry of the order, shopper or item.
 )
 
 // An Add of a balance writes the hold as its dependent key. This index is out of range unless the tags are equal.
@@ -118,7 +120,7 @@ func SplitKey(key []byte) (identifier []byte, tag KeyTag, suffix []byte) {
 		return identifier, TagNone, nil
 	}
 	for index, character := range identifier {
-		if KeyTag(character) <= TagRefund {
+		if KeyTag(character) <= TagEntry {
 			return identifier[:index], KeyTag(character), identifier[index+1:]
 		}
 	}

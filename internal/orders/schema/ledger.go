@@ -45,13 +45,13 @@ func (l Ledger) BuildItem() *jorvikv1.Item {
 }
 
 func (l Ledger) fillItem(item *jorvikv1.Item) {
-	item.ItemId, item.Stock, item.TotalSupplied = l.identifier, l.counter, l.total
-	item.OpensAt, item.ClosesAt, item.Paused = formatTime(l.gate.OpensAt), formatTime(l.gate.ClosesAt), l.gate.IsPaused
+	item.ItemId, item.Stock, item.Shortfall, item.TotalSupplied = l.identifier, max(l.counter, 0), max(-l.counter, 0), l.total
+	item.OpensAt, item.ClosesAt, item.Paused = FormatTime(l.gate.OpensAt), FormatTime(l.gate.ClosesAt), l.gate.IsPaused
 }
 
 // BuildAccount returns a ledger of TableShopper as its message.
 func (l Ledger) BuildAccount() *jorvikv1.Account {
-	return &jorvikv1.Account{ShopperId: l.identifier, Balance: l.counter, TotalFunded: l.total}
+	return &jorvikv1.Account{ShopperId: l.identifier, Balance: l.counter, TotalFunded: l.total, Blocked: l.gate.IsPaused}
 }
 
 // AppendLedgerKeys appends the keys of a ledger in key order.
@@ -105,8 +105,8 @@ func DecodeAvailability(itemID string, value []byte) (kv.Gate, error) {
 	return gate, nil
 }
 
-// formatTime is the inverse of parseTime.
-func formatTime(limit time.Time) *timestamppb.Timestamp {
+// FormatTime returns nil for the zero time.
+func FormatTime(limit time.Time) *timestamppb.Timestamp {
 	if limit.IsZero() {
 		return nil
 	}

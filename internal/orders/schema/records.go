@@ -21,7 +21,7 @@ import (
 //	         coupon code, sale ID, amount, (item ID, quantity, limit, [amount])...
 //	metadata: length, (key, value)..., sorted by key
 //	refunds: length, commit_ts of the capture, amount, the returned quantity of each line
-//	coupon:  the ID of the order that redeemed it, without a prefix, or nothing
+//	coupon:  the ID of the order that redeemed it, without a prefix, or kv.ClosedValue, or nothing
 //	initial: the starting stock or balance
 
 // The states of an order and of its hold.
@@ -221,9 +221,15 @@ func (b *OrderBuffer) DecodeRow(row kv.Row) (*jorvikv1.Order, error) {
 	return b.Decode(decodeOrderID(orderID), row.Value, row.CommitTS)
 }
 
+// IsRevoked reports whether value is that of a revoked coupon.
+func IsRevoked(value []byte) bool { return string(value) == kv.ClosedValue }
+
 // DecodeCouponRow decodes a row of TableCoupon.
 func DecodeCouponRow(row kv.Row) (*jorvikv1.Coupon, error) {
 	code, _, _ := SplitKey(row.Key)
+	if IsRevoked(row.Value) {
+		return &jorvikv1.Coupon{CouponCode: string(code), Revoked: true}, nil
+	}
 	return &jorvikv1.Coupon{CouponCode: string(code), RedeemedByOrderId: decodeOrderID(row.Value)}, nil
 }
 

@@ -14,16 +14,23 @@ import (
 // request's contents follow: table, delta, identifier.
 type AdjustmentResult byte
 
-// The results of an adjustment, and of a change of availability.
+// The results of an adjustment, and of a change of availability or of blocks.
 const (
 	AdjustmentApplied AdjustmentResult = iota
 	AdjustmentNotFound
 	AdjustmentOutOfBounds
 )
 
+// flagAllowsShortfall is added to the table of an adjustment.
+const flagAllowsShortfall = 0x80
+
 // EncodeAdjustment returns the record or the fence of an adjustment.
-func EncodeAdjustment(result AdjustmentResult, table keyspace.Table, identifier string, delta int64) []byte {
-	return append(wire.AppendVarint([]byte{byte(result), byte(table)}, delta), identifier...)
+func EncodeAdjustment(result AdjustmentResult, table keyspace.Table, identifier string, delta int64, allowsShortfall bool) []byte {
+	target := byte(table)
+	if allowsShortfall {
+		target |= flagAllowsShortfall
+	}
+	return append(wire.AppendVarint([]byte{byte(result), target}, delta), identifier...)
 }
 
 // RefundResult is the first byte of a refund's record or fence. A hash of the request's contents follows.

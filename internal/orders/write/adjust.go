@@ -11,13 +11,15 @@ import (
 )
 
 // AdjustStock implements CatalogService.AdjustStock.
-func (w *Writer) AdjustStock(request *jorvikv1.AdjustStockRequest, done func(*jorvikv1.AdjustStockResponse, error)) {
-	w.startAdjustment(&adjustment{
+func (a Author) AdjustStock(request *jorvikv1.AdjustStockRequest, done func(*jorvikv1.AdjustStockResponse, error)) {
+	a.writer.startAdjustment(&adjustment{
 		Adjustment: rules.Adjustment{
-			Kind:       schema.ItemLedger,
-			RequestID:  request.RequestId,
-			Identifier: request.ItemId,
-			Delta:      request.Delta,
+			Kind:            schema.ItemLedger,
+			RequestID:       request.RequestId,
+			Identifier:      request.ItemId,
+			AllowsShortfall: request.AllowShortfall,
+			Attribution:     rules.Attribution{TokenName: a.tokenName, Reason: request.Reason},
+			Delta:           request.Delta,
 		},
 		done: func(commitTS keyspace.Timestamp, err error) {
 			if err != nil {
@@ -30,13 +32,14 @@ func (w *Writer) AdjustStock(request *jorvikv1.AdjustStockRequest, done func(*jo
 }
 
 // AdjustBalance implements CatalogService.AdjustBalance.
-func (w *Writer) AdjustBalance(request *jorvikv1.AdjustBalanceRequest, done func(*jorvikv1.AdjustBalanceResponse, error)) {
-	w.startAdjustment(&adjustment{
+func (a Author) AdjustBalance(request *jorvikv1.AdjustBalanceRequest, done func(*jorvikv1.AdjustBalanceResponse, error)) {
+	a.writer.startAdjustment(&adjustment{
 		Adjustment: rules.Adjustment{
-			Kind:       schema.AccountLedger,
-			RequestID:  request.RequestId,
-			Identifier: request.ShopperId,
-			Delta:      request.Delta,
+			Kind:        schema.AccountLedger,
+			RequestID:   request.RequestId,
+			Identifier:  request.ShopperId,
+			Attribution: rules.Attribution{TokenName: a.tokenName, Reason: request.Reason},
+			Delta:       request.Delta,
 		},
 		done: func(commitTS keyspace.Timestamp, err error) {
 			if err != nil {
@@ -61,12 +64,12 @@ func (w *Writer) startAdjustment(a *adjustment) {
 		return
 	}
 	a.coordinator = w.Coordinator
-	w.Coordinator.Read(0, [][]byte{a.BuildInitialKey()}, func(read txn.ReadResult) {
+	w.Coordinator.Read(0, a.BuildReadKeys(), func(read txn.ReadResult) {
 		if read.Err != nil {
 			a.done(0, apierror.ConvertFreshReadError(read.Err))
 			return
 		}
-		switch mutations, fence, err := a.BuildMutations(read.Rows[0]); {
+		switch mutations, fence, err := a.BuildMutations(read.Rows[0], read.Rows[1]); {
 		case err != nil:
 			a.done(0, err)
 		case fence != nil:

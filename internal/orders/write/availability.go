@@ -28,12 +28,13 @@ type availabilityChange struct {
 }
 
 // SetAvailability implements CatalogService.SetAvailability.
-func (w *Writer) SetAvailability(request *jorvikv1.SetAvailabilityRequest, done func(*jorvikv1.SetAvailabilityResponse, error)) {
-	patch, err := rules.ParseAvailability(request)
+func (a Author) SetAvailability(request *jorvikv1.SetAvailabilityRequest, done func(*jorvikv1.SetAvailabilityResponse, error)) {
+	patch, err := rules.ParseAvailability(request, a.tokenName)
 	if err != nil {
 		done(nil, err)
 		return
 	}
+	w := a.writer
 	c := &availabilityChange{
 		writer:           w,
 		patch:            patch,

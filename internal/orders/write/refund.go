@@ -27,6 +27,7 @@ var pathRefundConflict = coverage.NewPath("refund_conflict")
 type refund struct {
 	writer              *Writer
 	request             *jorvikv1.RefundOrderRequest
+	attribution         rules.Attribution
 	orderKey, refundKey []byte
 	contentsHash        [sha256.Size]byte
 	// submittedOnTS is the version of the record that the last transaction expected.
@@ -37,15 +38,17 @@ type refund struct {
 }
 
 // RefundOrder implements OrderService.RefundOrder.
-func (w *Writer) RefundOrder(request *jorvikv1.RefundOrderRequest, done func(*jorvikv1.RefundOrderResponse, error)) {
+func (a Author) RefundOrder(request *jorvikv1.RefundOrderRequest, done func(*jorvikv1.RefundOrderResponse, error)) {
 	if err := rules.ValidateRefund(request); err != nil {
 		done(nil, err)
 		return
 	}
 	var keys schema.Arena
+	w := a.writer
 	r := &refund{
 		writer:       w,
 		request:      request,
+		attribution:  rules.Attribution{TokenName: a.tokenName, Reason: request.Reason},
 		contentsHash: schema.HashRefundContents(request),
 		done:         done,
 		orderKey: keys.BuildKey(
@@ -83,7 +86,7 @@ func (r *refund) fail(err error) {
 
 func (r *refund) handleRows(orderRow, refundRow kv.Row) {
 	isApplied := refundRow.Kind == kv.RowValue
-	if isApplied && !bytes.Equal(refundRow.Value, r.encodeResult(schema.RefundApplied)) {
+	if isApplied && !bytes.Equal(schema.GetRequestResult(refundRow.Value), r.encodeResult(schema.RefundApplied)) {
 		r.done(nil, apierror.NewReusedIdentifierError("request_id", r.request.RequestId))
 		return
 	}
@@ -117,7 +120,7 @@ func (r *refund) handleRows(orderRow, refundRow kv.Row) {
 
 // submit replaces stored with refunded, which includes this refund.
 func (r *refund) submit(stored kv.Row, refunded *jorvikv1.Order) {
-	mutations := rules.BuildRefund(r.request, stored, refunded, r.refundKey, r.encodeResult(schema.RefundApplied))
+	mutations := rules.BuildRefund(r.request, r.attribution, stored, refunded, r.refundKey, r.encodeResult(schema.RefundApplied))
 	awaitStockIncrements(mutations)
 	r.writer.Coordinator.Submit([]txn.Transaction{{Mutations: mutations, Handler: txn.FinishFunc(func(result txn.Result) {
 		if result.Err != nil {

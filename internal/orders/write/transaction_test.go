@@ -2,6 +2,7 @@ package write
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/google/uuid"
@@ -48,8 +49,8 @@ func (*transactionRecorder) GetBackupTS(done func(keyspace.Timestamp, error)) {
 
 func (*transactionRecorder) Fence(_, _ []byte, done func(txn.Result)) { done(heldResult) }
 
-func (*transactionRecorder) Read(_ keyspace.Timestamp, _ [][]byte, done func(txn.ReadResult)) {
-	done(txn.ReadResult{Rows: []kv.Row{{Kind: kv.RowValue, Value: wire.AppendUvarint(nil, 1)}}})
+func (*transactionRecorder) Read(_ keyspace.Timestamp, keys [][]byte, done func(txn.ReadResult)) {
+	done(txn.ReadResult{Rows: slices.Repeat([]kv.Row{{Kind: kv.RowValue, Value: wire.AppendUvarint(nil, 1)}}, len(keys))})
 }
 
 func failOnAnswer[Response any](t require.TestingT) func(Response, error) {
@@ -131,13 +132,20 @@ func TestOnlyPlacementsAndTimelyCapturesMayCommitFast(t *testing.T) {
 			s.CancelOrder(&jorvikv1.CancelOrderRequest{OrderId: "a"}, failOnAnswer[*jorvikv1.CancelOrderResponse](t))
 		},
 		"restock": func() {
-			s.AdjustStock(&jorvikv1.AdjustStockRequest{RequestId: "r", ItemId: "item", Delta: 1}, failOnAnswer[*jorvikv1.AdjustStockResponse](t))
+			s.NewAuthor("").AdjustStock(&jorvikv1.AdjustStockRequest{RequestId: "r", ItemId: "item", Delta: 1}, failOnAnswer[*jorvikv1.AdjustStockResponse](t))
 		},
 		"funding": func() {
-			s.AdjustBalance(&jorvikv1.AdjustBalanceRequest{RequestId: "r", ShopperId: "shopper", Delta: 1}, failOnAnswer[*jorvikv1.AdjustBalanceResponse](t))
+			s.NewAuthor("").AdjustBalance(&jorvikv1.AdjustBalanceRequest{RequestId: "r", ShopperId: "shopper", Delta: 1}, failOnAnswer[*jorvikv1.AdjustBalanceResponse](t))
 		},
 		"availability": func() {
-			s.SetAvailability(&jorvikv1.SetAvailabilityRequest{RequestId: "r", ItemIds: []string{"item"}, Paused: new(true)}, failOnAnswer[*jorvikv1.SetAvailabilityResponse](t))
+			s.NewAuthor("").SetAvailability(&jorvikv1.SetAvailabilityRequest{RequestId: "r", ItemIds: []string{"item"}, Paused: new(true)}, failOnAnswer[*jorvikv1.SetAvailabilityResponse](t))
+		},
+		"block": func() {
+			request := &jorvikv1.SetAccountsBlockedRequest{RequestId: "r", ShopperIds: []string{"shopper"}}
+			s.NewAuthor("").SetAccountsBlocked(request, failOnAnswer[*jorvikv1.SetAccountsBlockedResponse](t))
+		},
+		"revocation": func() {
+			s.RevokeCoupons(&jorvikv1.RevokeCouponsRequest{CouponCodes: []string{"coupon"}}, failOnAnswer[*jorvikv1.RevokeCouponsResponse](t))
 		},
 		"creation": func() {
 			s.CreateCoupons(&jorvikv1.CreateCouponsRequest{CouponCodes: []string{"coupon"}}, failOnAnswer[*jorvikv1.CreateCouponsResponse](t))
@@ -152,8 +160,8 @@ func TestOnlyPlacementsAndTimelyCapturesMayCommitFast(t *testing.T) {
 
 func TestAdjustmentsAndAvailabilityLockTheirPrimaryFirst(t *testing.T) {
 	service, recorder := newRecordedService()
-	service.AdjustStock(&jorvikv1.AdjustStockRequest{RequestId: "a", ItemId: "lamp", Delta: 1}, failOnAnswer[*jorvikv1.AdjustStockResponse](t))
-	service.SetAvailability(&jorvikv1.SetAvailabilityRequest{RequestId: "b", ItemIds: []string{"lamp"}, Paused: new(true)}, failOnAnswer[*jorvikv1.SetAvailabilityResponse](t))
+	service.NewAuthor("").AdjustStock(&jorvikv1.AdjustStockRequest{RequestId: "a", ItemId: "lamp", Delta: 1}, failOnAnswer[*jorvikv1.AdjustStockResponse](t))
+	service.NewAuthor("").SetAvailability(&jorvikv1.SetAvailabilityRequest{RequestId: "b", ItemIds: []string{"lamp"}, Paused: new(true)}, failOnAnswer[*jorvikv1.SetAvailabilityResponse](t))
 	require.Len(t, recorder.transactions, 2)
 	for _, transaction := range recorder.transactions {
 		require.True(t, transaction.LocksPrimaryFirst)

@@ -45,3 +45,12 @@ type Writer struct {
 func NewWriter(config Config) *Writer {
 	return &Writer{Config: config, copies: copyTable{buckets: new([copyBucketCount]copyBucket)}}
 }
+
+// Author implements the calls that write ledger entries, for the holder of one token.
+type Author struct {
+	writer    *Writer
+	tokenName string
+}
+
+// NewAuthor returns the Author of tokenName, which is empty on a gateway without tokens.
+func (w *Writer) NewAuthor(tokenName string) Author { return Author{w, tokenName} }

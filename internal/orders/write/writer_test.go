@@ -130,7 +130,7 @@ func TestContendedRefundIsRefusedWithinTheTimeout(t *testing.T) {
 	c := simenv.New(1, simenv.Config{})
 	writer := newSimulatedWriter(c, contendedOrderStore{Simulator: c})
 	var failure error
-	writer.RefundOrder(&jorvikv1.RefundOrderRequest{RequestId: "r", OrderId: "a", Amount: 1}, func(_ *jorvikv1.RefundOrderResponse, err error) { failure = err })
+	writer.NewAuthor("").RefundOrder(&jorvikv1.RefundOrderRequest{RequestId: "r", OrderId: "a", Amount: 1}, func(_ *jorvikv1.RefundOrderResponse, err error) { failure = err })
 	c.RunFor(flow.TransactionTimeout)
 	require.ErrorIs(t, failure, apierror.ErrOverloaded)
 }

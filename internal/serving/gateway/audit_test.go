@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"context"
 	"hash/crc32"
 	"slices"
@@ -29,12 +28,14 @@ import (
 // rowKind names the row that it has visited.
 type rowKind struct{ name string }
 
-func (k *rowKind) VisitCounter(keyspace.Table, string)              { k.name = "counter" }
-func (k *rowKind) VisitInitialValue(keyspace.Table, string)         { k.name = "initial value" }
-func (k *rowKind) VisitAdjustmentSum(keyspace.Table, string, int64) { k.name = "adjustment sum" }
-func (k *rowKind) VisitAdjustment(keyspace.Table, string, int64)    { k.name = "adjustment" }
-func (k *rowKind) VisitPurchaseCount(_, _, _ string, _ int64)       { k.name = "purchase count" }
-func (k *rowKind) VisitRefund(keyspace.Timestamp, []byte)           { k.name = "refund" }
+func (k *rowKind) VisitCounter(keyspace.Table, string)                 { k.name = "counter" }
+func (k *rowKind) VisitInitialValue(keyspace.Table, string)            { k.name = "initial value" }
+func (k *rowKind) VisitAdjustmentSum(keyspace.Table, string, int64)    { k.name = "adjustment sum" }
+func (k *rowKind) VisitAdjustment(keyspace.Table, string, int64, bool) { k.name = "adjustment" }
+func (k *rowKind) VisitPurchaseCount(_, _, _ string, _ int64)          { k.name = "purchase count" }
+func (k *rowKind) VisitRefund(keyspace.Timestamp, []byte)              { k.name = "refund" }
+func (k *rowKind) VisitEntryChecksum(schema.RequestRef, uint64)        { k.name = "record" }
+func (k *rowKind) VisitEntryRow(schema.RequestRef, uint64)             { k.name = "ledger entry" }
 
 func (k *rowKind) VisitCopiedRecord(keyspace.Table, string, keyspace.Timestamp, []byte) {
 	k.name = "copied record"
@@ -108,10 +109,17 @@ func TestAuditFailsWithoutAnyInternalRow(t *testing.T) {
 		}
 		if omittedRow.Store(removeChecksum(backup.SnapshotTs, row)); kind.name != "" {
 			rowCounts[kind.name]++
-			assert.Len(t, listViolations(), 1, "without the %s %q", kind.name, row)
+			expectedCount := 1
+			if kind.name == "adjustment" || kind.name == "refund" {
+				expectedCount++ // Its ledger entries also lack their record.
+			}
+			assert.Len(t, listViolations(), expectedCount, "without the %s %q", kind.name, row)
 		}
 	}
-	require.Equal(t, map[string]int{"counter": 3, "initial value": 3, "adjustment sum": 2, "adjustment": 2, "purchase count": 1, "refund": 2, "copied record": 4}, rowCounts)
+	require.Equal(t, map[string]int{
+		"counter": 3, "initial value": 3, "adjustment sum": 2, "adjustment": 2, "purchase count": 1, "refund": 2, "record": 1, "ledger entry": 8,
+		"copied record": 4,
+	}, rowCounts)
 }
 
 func (f *fixture) runAudit(runsOnServers bool) *audit.Report {
@@ -133,14 +141,14 @@ func TestAuditOnServersFindsWhatTheListingsShow(t *testing.T) {
 			decoded, err := restore.DecodeBackupRow(keyspace.Timestamp(backup.SnapshotTs), encoded)
 			require.NoError(t, err)
 			_, tag, _ := schema.SplitKey(decoded.Key)
-			// The listings fail without an initial value. No rule needs an unredeemed coupon, or the record of an availability.
-			isUnneeded := len(decoded.Value) == 0 && decoded.Kind == kv.RowValue || bytes.HasSuffix(decoded.Key, []byte("a3"))
+			// The listings fail without an initial value. No rule needs an unredeemed coupon.
+			isUnneeded := len(decoded.Value) == 0 && decoded.Kind == kv.RowValue
 			if rows = append(rows, encoded); tag != schema.TagInitial && !isUnneeded {
 				omittedIndexes = append(omittedIndexes, len(rows)-1)
 			}
 		}
 	}
-	require.Len(t, omittedIndexes, 1+15)
+	require.Len(t, omittedIndexes, 1+24)
 	for _, omittedIndex := range omittedIndexes {
 		t.Run(strconv.Itoa(omittedIndex), func(t *testing.T) {
 			target, restored := startFixture(t), slices.Clone(rows)

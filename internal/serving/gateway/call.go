@@ -7,7 +7,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/network/security"
+	"github.com/jorvik-market/jorvik/internal/orders/order"
 	"github.com/jorvik-market/jorvik/internal/serving/gateway/budget"
 )
 
@@ -122,4 +124,25 @@ func invokePagedRead[Request interface{ GetPageSize() int32 }, Response any](ctx
 	const minimumRowCount = 1000 // A filter scans many rows for a small page.
 	budget.GetCall(ctx).MarkAsPage()
 	return invokeRead(ctx, g, role, limitRows(ctx, g.pageRows, max(int(request.GetPageSize()), minimumRowCount), method), request)
+}
+
+// changeListingRequest is the request of a paged call that takes a cursor.
+type changeListingRequest interface {
+	GetPageSize() int32
+	GetChangedAfterTs() uint64
+	GetClusterId() string
+}
+
+// invokeChangeListing is invokePagedRead, and refuses a cursor of another cluster.
+func invokeChangeListing[Request changeListingRequest, Response any](ctx context.Context, g *Gateway, method asyncMethod[Request, Response], request Request) (*Response, error) {
+	response, err := invokePagedRead(ctx, g, security.RoleRead, method, request)
+	if err == nil {
+		err = g.phase.checkCursorOrigin(keyspace.Timestamp(request.GetChangedAfterTs()), getCursorClusterID(ctx, request.GetClusterId()))
+	}
+	return response, err
+}
+
+// getAuthor returns the methods that put the name of the caller's token into their ledger entries.
+func (g *Gateway) getAuthor(ctx context.Context) order.Author {
+	return g.orders.NewAuthor(g.policy.GetTokenName(ctx))
 }

@@ -58,7 +58,7 @@ func TestHTTPRoutes(t *testing.T) {
 		{"POST", "/v1/orders:cancel", `{"order_id": "q"}`, `"order":null`},
 		{"POST", "/v1/snapshot:read", `{"shopper_ids": ["alice"]}`, `"balance":"0","total_funded":"10"`},
 		{"GET", "/v1/orders/o", "", `"order_id":"o"`},
-		{"GET", "/v1/items/lamp", "", `{"item_id":"lamp","stock":"1","total_supplied":"2","opens_at":null,"closes_at":null,"paused":false}`},
+		{"GET", "/v1/items/lamp", "", `{"item_id":"lamp","stock":"1","total_supplied":"2","opens_at":null,"closes_at":null,"paused":false,"shortfall":"0"}`},
 		{"POST", "/v1/items:setAvailability", `{"request_id": "c", "item_ids": ["lamp"], "opens_at": "2030-11-11T01:00:00+01:00"}`, `"commit_ts":"`},
 		{"GET", "/v1/items/lamp", "", `"opens_at":"2030-11-11T00:00:00Z"`},
 		{"GET", "/v1/orders?state=ORDER_STATE_HELD&page_size=5", "", `"orders":[],"next_page_token":""`},
@@ -115,7 +115,7 @@ func TestHTTPPathsCarryAnyIdentifier(t *testing.T) {
 	for _, itemID := range []string{"a/b", "a//b", "..", "a:adjust", "100%", "%2F", "a b+c?d#e", "語"} {
 		f.createItem(itemID, 1)
 		response := f.sendHTTP("GET", "/v1/items/"+url.PathEscape(itemID), "")
-		require.JSONEq(t, fmt.Sprintf(`{"item_id": %q, "stock": "1", "total_supplied": "1", "opens_at": null, "closes_at": null, "paused": false}`, itemID), response.body)
+		require.JSONEq(t, fmt.Sprintf(`{"item_id": %q, "stock": "1", "total_supplied": "1", "opens_at": null, "closes_at": null, "paused": false, "shortfall": "0"}`, itemID), response.body)
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/orders/order"
 )
@@ -127,8 +126,11 @@ func hasSnapshot(request any) bool {
 
 // checkRead returns the error of a read that has ended with response and readError.
 func (p *phaseGuard) checkRead(ctx context.Context, request, response any, readError error) error {
-	changes, _ := request.(*jorvikv1.ListOrdersRequest)
-	timestamps := []uint64{changes.GetChangedAfterTs()}
+	var cursor uint64
+	if changes, hasCursor := request.(changeListingRequest); hasCursor {
+		cursor = changes.GetChangedAfterTs()
+	}
+	timestamps := []uint64{cursor}
 	if hasSnapshot(request) {
 		timestamps = append(timestamps, getSnapshotTS(request), getSnapshotTS(response))
 	}
@@ -139,7 +141,7 @@ func (p *phaseGuard) checkRead(ctx context.Context, request, response any, readE
 	}
 	if !hasSnapshot(request) {
 		readError = convertFreshReadError(readError)
-		p.roundEmptySnapshot(response, changes.GetChangedAfterTs())
+		p.roundEmptySnapshot(response, cursor)
 	}
 	// Only the response shows the snapshot of a page token.
 	return cmp.Or(p.checkSnapshot(request), p.checkSnapshot(response), readError)

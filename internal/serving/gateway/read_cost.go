@@ -32,6 +32,8 @@ func estimateReadCost[Request any](request Request) int64 {
 			return budget.StoredOrderCost * getPageSize(request)
 		}
 		return budget.ScanCost + min(budget.StoredOrderCost*getPageSize(request), budget.MaxPageCost)
+	case *jorvikv1.ListLedgerEntriesRequest: // An entry is at most as large as an order.
+		return budget.ScanCost + min(budget.StoredOrderCost*getPageSize(request), budget.MaxPageCost)
 	case *jorvikv1.WatchOrdersRequest:
 		return budget.ScanCost + budget.WatchResponseCost
 	case interface{ GetPageSize() int32 }:

@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
-	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/network/security"
 	"github.com/jorvik-market/jorvik/internal/orders/order"
 	"github.com/jorvik-market/jorvik/internal/serving/gateway/traffic"
@@ -85,7 +84,7 @@ func (s orderServer) BatchCancelOrders(ctx context.Context, request *jorvikv1.Ba
 }
 
 func (s orderServer) RefundOrder(ctx context.Context, request *jorvikv1.RefundOrderRequest) (*jorvikv1.RefundOrderResponse, error) {
-	return invokeWrite(ctx, s.Gateway, security.RoleOrder, s.orders.RefundOrder, request)
+	return invokeWrite(ctx, s.Gateway, security.RoleOrder, s.getAuthor(ctx).RefundOrder, request)
 }
 
 func (s orderServer) GetOutcome(ctx context.Context, request *jorvikv1.GetOutcomeRequest) (*jorvikv1.GetOutcomeResponse, error) {
@@ -101,11 +100,11 @@ func (s orderServer) ReadSnapshot(ctx context.Context, request *jorvikv1.ReadSna
 }
 
 func (s orderServer) ListOrders(ctx context.Context, request *jorvikv1.ListOrdersRequest) (*jorvikv1.ListOrdersResponse, error) {
-	response, err := invokePagedRead(ctx, s.Gateway, security.RoleRead, s.orders.ListOrders, request)
-	if err == nil {
-		err = s.phase.checkCursorOrigin(keyspace.Timestamp(request.ChangedAfterTs), getCursorClusterID(ctx, request.ClusterId))
-	}
-	return response, err
+	return invokeChangeListing(ctx, s.Gateway, s.orders.ListOrders, request)
+}
+
+func (s orderServer) ListLedgerEntries(ctx context.Context, request *jorvikv1.ListLedgerEntriesRequest) (*jorvikv1.ListLedgerEntriesResponse, error) {
+	return invokeChangeListing(ctx, s.Gateway, s.orders.ListLedgerEntries, request)
 }
 
 func (s orderServer) ListHolds(ctx context.Context, request *jorvikv1.ListHoldsRequest) (*jorvikv1.ListHoldsResponse, error) {
@@ -125,15 +124,26 @@ func (s catalogServer) CreateCoupons(ctx context.Context, request *jorvikv1.Crea
 }
 
 func (s catalogServer) AdjustStock(ctx context.Context, request *jorvikv1.AdjustStockRequest) (*jorvikv1.AdjustStockResponse, error) {
-	return invokeWrite(ctx, s.Gateway, security.RoleAdmin, s.orders.AdjustStock, request)
+	return invokeWrite(ctx, s.Gateway, security.RoleAdmin, s.getAuthor(ctx).AdjustStock, request)
 }
 
 func (s catalogServer) SetAvailability(ctx context.Context, request *jorvikv1.SetAvailabilityRequest) (*jorvikv1.SetAvailabilityResponse, error) {
-	return invokeWrite(ctx, s.Gateway, security.RoleAdmin, limitRows(ctx, s.writtenRows, len(request.ItemIds), s.orders.SetAvailability), request)
+	method := limitRows(ctx, s.writtenRows, len(request.ItemIds), s.getAuthor(ctx).SetAvailability)
+	return invokeWrite(ctx, s.Gateway, security.RoleAdmin, method, request)
+}
+
+func (s catalogServer) SetAccountsBlocked(ctx context.Context, request *jorvikv1.SetAccountsBlockedRequest) (*jorvikv1.SetAccountsBlockedResponse, error) {
+	method := limitRows(ctx, s.writtenRows, len(request.ShopperIds), s.getAuthor(ctx).SetAccountsBlocked)
+	return invokeWrite(ctx, s.Gateway, security.RoleAdmin, method, request)
+}
+
+func (s catalogServer) RevokeCoupons(ctx context.Context, request *jorvikv1.RevokeCouponsRequest) (*jorvikv1.RevokeCouponsResponse, error) {
+	method := limitRows(ctx, s.writtenRows, len(request.CouponCodes), s.orders.RevokeCoupons)
+	return invokeWrite(ctx, s.Gateway, security.RoleAdmin, method, request)
 }
 
 func (s catalogServer) AdjustBalance(ctx context.Context, request *jorvikv1.AdjustBalanceRequest) (*jorvikv1.AdjustBalanceResponse, error) {
-	return invokeWrite(ctx, s.Gateway, security.RoleAdmin, s.orders.AdjustBalance, request)
+	return invokeWrite(ctx, s.Gateway, security.RoleAdmin, s.getAuthor(ctx).AdjustBalance, request)
 }
 
 func (s catalogServer) ListItems(ctx context.Context, request *jorvikv1.ListItemsRequest) (*jorvikv1.ListItemsResponse, error) {

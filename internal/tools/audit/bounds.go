@@ -3,6 +3,7 @@ package audit
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
@@ -11,8 +12,9 @@ import (
 
 // boundChecker checks the rules that are inequalities, which a sketch of sums cannot express.
 type boundChecker struct {
-	purchases diskGroups[consistency.PurchaseEntry] // By shopper, sale and item.
-	refunds   diskGroups[consistency.RefundEntry]   // By commit timestamp, which several refunds may share.
+	purchases  diskGroups[consistency.PurchaseEntry] // By shopper, sale and item.
+	refunds    diskGroups[consistency.RefundEntry]   // By commit timestamp, which several refunds may share.
+	shortfalls diskGroups[int64]                     // By item.
 }
 
 func (b *boundChecker) AddPurchase(key string, entry consistency.PurchaseEntry) {
@@ -23,9 +25,11 @@ func (b *boundChecker) AddRefund(commitTS keyspace.Timestamp, entry consistency.
 	b.refunds.addEntry(strconv.FormatUint(uint64(commitTS), 10), entry)
 }
 
+func (b *boundChecker) AddShortfall(itemID string, units int64) { b.shortfalls.addEntry(itemID, units) }
+
 func (b *boundChecker) reportViolations(violations *consistency.ViolationList) error {
-	if err := errors.Join(b.checkLimits(violations), b.checkRefundRecords(violations)); err != nil {
-		return fmt.Errorf("grouping purchases and refunds in TMPDIR: %w", err)
+	if err := errors.Join(b.checkLimits(violations), b.checkRefundRecords(violations), b.checkShortfalls(violations)); err != nil {
+		return fmt.Errorf("grouping purchases, refunds and shortfalls in TMPDIR: %w", err)
 	}
 	return nil
 }
@@ -33,6 +37,22 @@ func (b *boundChecker) reportViolations(violations *consistency.ViolationList) e
 func (b *boundChecker) closeFiles() {
 	b.purchases.closeFiles()
 	b.refunds.closeFiles()
+	b.shortfalls.closeFiles()
+}
+
+// checkShortfalls tells a shortfall from overselling: only the reductions that allow one can make the counter negative.
+func (b *boundChecker) checkShortfalls(violations *consistency.ViolationList) error {
+	return b.shortfalls.visitGroups(func(itemID string, entries []int64) {
+		shortfall := slices.Max(entries)
+		unexplained := shortfall
+		for _, units := range entries {
+			unexplained = max(unexplained, 0) + min(units, 0)
+		}
+		if unexplained > 0 {
+			violations.Add("item %q is oversold: its shortfall is %d, but adjustments with allow_shortfall have removed only %d units",
+				itemID, shortfall, shortfall-unexplained)
+		}
+	})
 }
 
 func (b *boundChecker) checkLimits(violations *consistency.ViolationList) error {

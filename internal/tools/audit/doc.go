@@ -12,5 +12,5 @@
 // Only if a bucket is non-zero is the snapshot scanned again, keeping the keys of those buckets, to
 // name the violations.
 //
-// Purchase limits and refund records are inequalities, whose rows are grouped in temporary files.
+// Purchase limits, refund records and shortfalls are inequalities, whose rows are grouped in temporary files.
 package audit

@@ -20,9 +20,10 @@ func newAuditCommand() *cobra.Command {
 		Use:   "audit",
 		Short: "Check that every order in one snapshot is applied completely",
 		Long: `Scan one snapshot, in bounded memory, and check that:
-  - stock plus held and captured units, less returns, equals total_supplied;
+  - stock plus held and captured units, less returns and shortfall, equals total_supplied;
   - balance plus held and captured amounts, less refunds, equals total_funded;
-  - nothing is negative;
+  - nothing is negative, and a shortfall is within the adjustments that allowed one;
+  - each request has exactly its ledger entries;
   - each order has its hold and its coupon, and the reverse;
   - each item and account has its counter, and adjustments and refunds have their records;
   - purchase counters agree with the orders, and no shopper exceeds a limit.

@@ -73,6 +73,7 @@ func newAvailabilityCommand(request *jorvikv1.SetAvailabilityRequest, cmd *cobra
 	})
 	cmd.Flags().StringVar(&request.RequestId, "request-id", "", "unique `ID` of the change, which makes repeating it safe")
 	cmd.Flags().StringArrayVar(&request.ItemIds, "item-id", nil, "`ID` of an item; repeatable")
+	addReasonFlag(cmd, &request.Reason)
 	requireFlags(cmd, "request-id", "item-id")
 	return cmd
 }

@@ -26,10 +26,12 @@ const exportChunkSize = 2000
 
 // exportTable describes how one table is listed and written as CSV.
 type exportTable[Message proto.Message] struct {
-	name       string
-	header     []string
-	list       func(store *client.Client, ctx context.Context, snapshotTS uint64) iter.Seq2[Message, error]
-	getRecords func(Message) [][]string
+	name string
+	// elementsName, unless empty, replaces name where a text counts the elements.
+	elementsName string
+	header       []string
+	list         func(store *client.Client, ctx context.Context, snapshotTS uint64) iter.Seq2[Message, error]
+	getRecords   func(Message) [][]string
 	// follow, if not nil, replaces the export when --follow is set.
 	follow func(cmd *cobra.Command, store *client.Client, table exportTable[Message], flags *clientFlags) error
 }
@@ -37,22 +39,23 @@ type exportTable[Message proto.Message] struct {
 func newExportCommand() *cobra.Command {
 	return newGroupCommand("export", "Write one snapshot of a table as CSV or JSON Lines",
 		newExportOrdersCommand(),
+		newExportLedgerCommand(),
 		exportTable[*jorvikv1.Item]{
-			name: "items", header: []string{"item_id", "stock", "total_supplied"}, list: (*client.Client).ListItems,
+			name: "items", header: []string{"item_id", "stock", "total_supplied", "shortfall"}, list: (*client.Client).ListItems,
 			getRecords: func(item *jorvikv1.Item) [][]string {
-				return [][]string{{csvimport.EscapeText(item.ItemId), formatInteger(item.Stock), formatInteger(item.TotalSupplied)}}
+				return [][]string{{csvimport.EscapeText(item.ItemId), formatInteger(item.Stock), formatInteger(item.TotalSupplied), formatInteger(item.Shortfall)}}
 			},
 		}.newCommand(),
 		exportTable[*jorvikv1.Account]{
-			name: "accounts", header: []string{"shopper_id", "balance", "total_funded"}, list: (*client.Client).ListAccounts,
+			name: "accounts", header: []string{"shopper_id", "balance", "total_funded", "blocked"}, list: (*client.Client).ListAccounts,
 			getRecords: func(account *jorvikv1.Account) [][]string {
-				return [][]string{{csvimport.EscapeText(account.ShopperId), formatInteger(account.Balance), formatInteger(account.TotalFunded)}}
+				return [][]string{{csvimport.EscapeText(account.ShopperId), formatInteger(account.Balance), formatInteger(account.TotalFunded), strconv.FormatBool(account.Blocked)}}
 			},
 		}.newCommand(),
 		exportTable[*jorvikv1.Coupon]{
-			name: "coupons", header: []string{"coupon_code", "redeemed_by_order_id"}, list: (*client.Client).ListCoupons,
+			name: "coupons", header: []string{"coupon_code", "redeemed_by_order_id", "revoked"}, list: (*client.Client).ListCoupons,
 			getRecords: func(coupon *jorvikv1.Coupon) [][]string {
-				return [][]string{{csvimport.EscapeText(coupon.CouponCode), csvimport.EscapeText(coupon.RedeemedByOrderId)}}
+				return [][]string{{csvimport.EscapeText(coupon.CouponCode), csvimport.EscapeText(coupon.RedeemedByOrderId), strconv.FormatBool(coupon.Revoked)}}
 			},
 		}.newCommand(),
 	)
@@ -77,10 +80,14 @@ func newExportOrdersCommand() *cobra.Command {
 	}.newCommand()
 	cmd.Long += "\nCSV has one row per order line. The order's amounts are on line_number 1, and 0 on the others."
 	cmd.Example += "\n  jorvik export orders --sale-id midnight --state held --json\n  jorvik export orders --changed-after-ts 471699918956003329 --follow"
-	cmd.Flags().Uint64Var(&filter.ChangedAfterTS, "changed-after-ts", 0, "only orders that were placed or changed after `TIMESTAMP`, which an earlier export printed")
-	addFilterFlag(cmd, &filter.ClusterID, "cluster-id", "`ID` of the cluster that issued --changed-after-ts, if that lacks its tag, as a commit_ts does")
+	addCursorFlags(cmd, &filter.ChangedAfterTS, &filter.ClusterID, "orders that were placed or changed")
 	addOrderFilterFlags(cmd, filter)
 	return cmd
+}
+
+func addCursorFlags(cmd *cobra.Command, changedAfterTS *uint64, clusterID *string, selection string) {
+	cmd.Flags().Uint64Var(changedAfterTS, "changed-after-ts", 0, "only "+selection+" after `TIMESTAMP`, which an earlier export printed")
+	addFilterFlag(cmd, clusterID, "cluster-id", "`ID` of the cluster that issued --changed-after-ts, if that lacks its tag, as a commit_ts does")
 }
 
 func getOrderRecords(order *jorvikv1.Order) (records [][]string) {
@@ -114,7 +121,7 @@ func (t exportTable[Message]) newCommand() *cobra.Command {
 	cmd := newScanCommand(&cobra.Command{
 		Use:     t.name,
 		Short:   "Export " + t.name,
-		Long:    "Write the " + t.name + " of one snapshot, in no particular order, as CSV or (with --json) JSON Lines.",
+		Long:    "Write the " + cmp.Or(t.elementsName, t.name) + " of one snapshot, in no particular order, as CSV or (with --json) JSON Lines.",
 		Example: fmt.Sprintf("  jorvik export %[1]s --output %[1]s.csv", t.name),
 		Args:    cobra.NoArgs,
 	}, func(cmd *cobra.Command, store *client.Client, flags *clientFlags) (err error) {
@@ -143,7 +150,7 @@ func (t exportTable[Message]) newCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("the export is incomplete: %w", err)
 		}
-		fmt.Fprintf(cmd.ErrOrStderr(), "exported %d %s of snapshot %d\n", messageCount, t.name, snapshotTS)
+		fmt.Fprintf(cmd.ErrOrStderr(), "exported %d %s of snapshot %d\n", messageCount, cmp.Or(t.elementsName, t.name), snapshotTS)
 		return nil
 	})
 	cmd.Flags().StringVar(&outputPath, "output", "", "write `FILE`, atomically, instead of standard output, which is also -")

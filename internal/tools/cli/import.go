@@ -16,8 +16,7 @@ func newImportCommand() *cobra.Command {
 		newImportLedgersCommand("items", csvimport.Items),
 		newImportLedgersCommand("accounts", csvimport.Accounts),
 		newImportCouponsCommand(),
-		newImportFileCommand("adjustments", "Adjust stock or balances", new(importFlags),
-			csvimport.StockAdjustments, csvimport.BalanceAdjustments),
+		newImportAdjustmentsCommand(),
 	)
 }
 
@@ -35,13 +34,20 @@ func newImportLedgersCommand(name string, schema csvimport.Schema) *cobra.Comman
 	return cmd
 }
 
+func newImportAdjustmentsCommand() *cobra.Command {
+	var fileFlags importFlags
+	cmd := newImportFileCommand("adjustments", "Adjust stock or balances", &fileFlags, csvimport.StockAdjustments, csvimport.BalanceAdjustments)
+	addReasonFlag(cmd, &fileFlags.options.Reason)
+	return cmd
+}
+
 func newImportCouponsCommand() *cobra.Command {
 	var fileFlags importFlags
 	cmd := newImportFileCommand("coupons", "Create coupons", &fileFlags, csvimport.Coupons)
-	cmd.Long += "\nAny other column but redeemed_by_order_id refuses the file, unless --ignore-column or --redeemed-column names it."
+	cmd.Long += "\nAny other column but those of an export refuses the file, unless --ignore-column or --redeemed-column names it."
 	cmd.Example += "\n  jorvik import coupons campaign.csv --ignore-column description --redeemed-column used"
 	cmd.Flags().BoolVar(&fileFlags.options.SkipRedeemed, "skip-redeemed", false,
-		"leave out the coupons that have a redeemed_by_order_id")
+		"leave out the coupons that an export marks as redeemed or revoked")
 	cmd.Flags().StringArrayVar(&fileFlags.columns.Ignored, "ignore-column", nil,
 		"import every row whatever its value in the column `NAME`; repeatable")
 	cmd.Flags().StringArrayVar(&fileFlags.columns.Redeemed, "redeemed-column", nil,
@@ -73,8 +79,8 @@ so repeating an import is safe.
 		}
 		defer staged.Close()
 		if *isDryRun {
-			if staged.HasRowsRedeemedByOrder && !fileFlags.options.SkipRedeemed {
-				fmt.Fprintf(cmd.ErrOrStderr(), "%s: %s marks coupons as redeemed; unless the cluster agrees, the import needs --skip-redeemed\n",
+			if staged.HasRowsMarkedByExport && !fileFlags.options.SkipRedeemed {
+				fmt.Fprintf(cmd.ErrOrStderr(), "%s: %s or revoked marks coupons as unusable; unless the cluster agrees, the import needs --skip-redeemed\n",
 					args[0], staged.Schema.ExportColumn)
 			}
 			report := csvimport.NewReport(staged)

@@ -56,7 +56,7 @@ func TestImportNeverCreatesRedeemedCoupon(t *testing.T) {
 	s.importCatalog()
 	const file = "coupon_code,redeemed_by_order_id\n@FRESH,\n@SPENT,@1\n@WELCOME,@2\n"
 	assert.Contains(t, s.runWithInput(0, file, "import coupons - --dry-run").stderr, "--skip-redeemed")
-	assert.Regexp(t, `\nline 3: .*SPENT" is redeemed in the file.*\nline 4: .*WELCOME" is redeemed`, s.runWithInput(1, file, "import coupons -").stderr)
+	assert.Regexp(t, `\nline 3: .*SPENT" is redeemed or revoked in the file.*\nline 4: .*WELCOME" is redeemed`, s.runWithInput(1, file, "import coupons -").stderr)
 	s.run(1, "coupon get --coupon-code @FRESH")
 
 	assert.Equal(t, importCounts{CreatedCount: 1, SkippedCount: 2}, decodeJSON[importCounts](t, s.runWithInput(0, file, "import coupons - --json --skip-redeemed")))
@@ -136,8 +136,8 @@ func TestExportReadsTheGivenSnapshot(t *testing.T) {
 	snapshotTS := regexp.MustCompile(`snapshot (\d+)`).FindStringSubmatch(before.stderr)[1]
 	assert.Equal(t, before, s.run(0, "export orders --shopper-id @alice --snapshot-ts", snapshotTS))
 	assert.Contains(t, s.run(0, "export accounts --json --snapshot-ts", snapshotTS).stdout,
-		s.expand(`{"shopper_id":"@alice","balance":"999700","total_funded":"1000000"}`+"\n"))
-	assert.Contains(t, s.run(0, "export coupons").stdout, s.expand("\n@WELCOME,\n"))
+		s.expand(`{"shopper_id":"@alice","balance":"999700","total_funded":"1000000","blocked":false}`+"\n"))
+	assert.Contains(t, s.run(0, "export coupons").stdout, s.expand("\n@WELCOME,,false\n"))
 
 	directory := t.TempDir()
 	s.run(1, "export items --snapshot-ts 18446744073709551615 --output", filepath.Join(directory, "items.csv"))

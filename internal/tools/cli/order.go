@@ -170,12 +170,7 @@ func formatMetadata(metadata map[string]string) string {
 }
 
 // formatExpiry returns nothing for a hold without a timeout.
-func formatExpiry(order *jorvikv1.Order) string {
-	if order.ExpiresAt == nil {
-		return ""
-	}
-	return formatTime(order.ExpiresAt.AsTime())
-}
+func formatExpiry(order *jorvikv1.Order) string { return formatOptionalTime(order.ExpiresAt) }
 
 func formatOptionalField(name, value string) string {
 	if value == "" {

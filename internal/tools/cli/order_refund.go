@@ -35,6 +35,7 @@ func newOrderRefundCommand() *cobra.Command {
 	cmd.Flags().StringVar(&request.OrderId, "order-id", "", "the order's `ID`")
 	cmd.Flags().Int64Var(&request.Amount, "amount", 0, "return `N` minor currency units to the balance")
 	cmd.Flags().StringArrayVar(&items, "item", nil, "`ID[=QUANTITY]` that returns to stock; repeatable")
+	addReasonFlag(cmd, &request.Reason)
 	requireFlags(cmd, "request-id", "order-id")
 	return cmd
 }

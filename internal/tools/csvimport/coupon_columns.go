@@ -21,8 +21,8 @@ type Redemption byte
 const (
 	// NotRedeemed is also the value of every row that is not a coupon.
 	NotRedeemed Redemption = iota
-	// RedeemedByOrder means that redeemed_by_order_id has a value, as in an export.
-	RedeemedByOrder
+	// MarkedByExport means that redeemed_by_order_id has a value or revoked is true, as in an export.
+	MarkedByExport
 	// RedeemedByFlag means that a column of CouponColumns.Redeemed is 1, true or yes.
 	RedeemedByFlag
 )
@@ -30,12 +30,17 @@ const (
 const (
 	ignoreFlag   = "--ignore-column"
 	redeemedFlag = "--redeemed-column"
+	// revokedColumn is defined only beside Coupons.ExportColumn, because other files may mean anything by it.
+	revokedColumn = "revoked"
 )
 
-// flagColumn is a column of CouponColumns.Redeemed.
-type flagColumn struct {
+// markColumn is a column whose cells can mark a coupon as unusable.
+type markColumn struct {
 	index int
 	name  string
+	// isFlag is set if only 1, true or yes is a mark. Otherwise any value is one.
+	isFlag     bool
+	redemption Redemption
 }
 
 // checkNames refuses a name that has two meanings.
@@ -62,11 +67,14 @@ func (h *Header) assignCouponColumns(columns CouponColumns) error {
 		switch name := trimPadding(cell); {
 		case index == h.idIndex:
 		case containsColumn([]string{Coupons.ExportColumn}, name):
-			h.orderIDIndexes = append(h.orderIDIndexes, index)
+			h.markColumns = append(h.markColumns, markColumn{index, name, false, MarkedByExport})
 		case containsColumn(columns.Redeemed, name):
-			h.flagColumns, h.columnCount = append(h.flagColumns, flagColumn{index, name}), max(h.columnCount, index+1)
+			h.markColumns = append(h.markColumns, markColumn{index, name, true, RedeemedByFlag})
+			h.columnCount = max(h.columnCount, index+1)
 		case containsColumn(columns.Ignored, name):
 			h.columnCount = max(h.columnCount, index+1)
+		case normalizeColumnName(name) == revokedColumn && containsColumn(h.cells, Coupons.ExportColumn):
+			h.markColumns = append(h.markColumns, markColumn{index, name, true, MarkedByExport})
 		case normalizeColumnName(name) == "":
 			// Spreadsheets write such columns without any value, so only a value refuses the file.
 			h.unnamedIndexes = append(h.unnamedIndexes, index)
@@ -87,7 +95,7 @@ func (h *Header) assignCouponColumns(columns CouponColumns) error {
 	return nil
 }
 
-// parseRedemption takes the trimmed cells of a row. A cell that is missing from a short row is empty.
+// parseRedemption takes the trimmed cells of a row. It refuses one that ends before a cell that may have had a mark.
 func (h *Header) parseRedemption(cells []string) (redemption Redemption, err error) {
 	for _, index := range h.unnamedIndexes {
 		if cell := getCell(cells, index); cell != "" {
@@ -95,17 +103,17 @@ func (h *Header) parseRedemption(cells []string) (redemption Redemption, err err
 				index+1, cell, ignoreFlag)
 		}
 	}
-	if slices.ContainsFunc(h.orderIDIndexes, func(index int) bool { return getCell(cells, index) != "" }) {
-		redemption = RedeemedByOrder
-	}
-	for _, column := range h.flagColumns {
-		switch cell := getCell(cells, column.index); strings.ToLower(cell) {
-		case "", "0", "false", "no":
-		case "1", "true", "yes":
-			redemption = RedeemedByFlag
+	for _, column := range h.markColumns {
+		switch cell := strings.ToLower(getCell(cells, column.index)); {
+		case column.index >= len(cells):
+			return 0, fmt.Errorf("the row ends before column %q, which may have marked the coupon as unusable; "+
+				"the file is truncated, or the row lacks the delimiter before an empty cell", column.name)
+		case cell == "", column.isFlag && (cell == "0" || cell == "false" || cell == "no"):
+		case !column.isFlag, cell == "1", cell == "true", cell == "yes":
+			redemption = max(redemption, column.redemption)
 		default:
-			return 0, fmt.Errorf("column %q is %.40q, but %s expects 1, true or yes for a redeemed coupon, "+
-				"and an empty cell, 0, false or no for another", column.name, cell, redeemedFlag)
+			return 0, fmt.Errorf("column %q is %.40q; expected 1, true or yes for a coupon that cannot be spent, "+
+				"and an empty cell, 0, false or no for another", column.name, cells[column.index])
 		}
 	}
 	return redemption, nil

@@ -23,10 +23,11 @@ func TestStageReadsNamedCouponColumns(t *testing.T) {
 		columns  CouponColumns
 		expected []Redemption
 	}{
-		{"coupon_code,Redeemed By Order ID\nA,0\nB,\nC\n", CouponColumns{}, []Redemption{RedeemedByOrder, NotRedeemed, NotRedeemed}},
+		{"coupon_code,Redeemed By Order ID\nA,0\nB,\nC,\n", CouponColumns{}, []Redemption{MarkedByExport, NotRedeemed, NotRedeemed}},
+		{"coupon_code,redeemed_by_order_id,revoked\nA,,true\nB,,false\n", CouponColumns{}, []Redemption{MarkedByExport, NotRedeemed}},
 		{"coupon_code,Done\nA,1\nB,TRUE\nC, Yes\n", done, []Redemption{RedeemedByFlag, RedeemedByFlag, RedeemedByFlag}},
 		{"Done;coupon_code\n;A\n0;B\nFalse;C\nNO;D\n", done, make([]Redemption, 4)},
-		{"coupon_code,done,redeemed_by_order_id\nA,no,o-1\nB,yes,o-2\n", done, []Redemption{RedeemedByOrder, RedeemedByFlag}},
+		{"coupon_code,done,redeemed_by_order_id\nA,no,o-1\nB,yes,o-2\n", done, []Redemption{MarkedByExport, RedeemedByFlag}},
 		{"coupon_code,a,b\nA,1,0\nB,0,1\nC,0,0\n", CouponColumns{Redeemed: []string{"a", "b"}}, []Redemption{RedeemedByFlag, RedeemedByFlag, NotRedeemed}},
 		{"coupon_code,Usage Count\nA,redeemed\n", CouponColumns{Ignored: []string{"usage_count", "absent"}}, []Redemption{NotRedeemed}},
 		{",coupon_code,\n0,A,x\n", CouponColumns{Ignored: []string{""}}, []Redemption{NotRedeemed}},
@@ -55,6 +56,11 @@ func TestStageRefusesCouponColumnsWithoutOneMeaning(t *testing.T) {
 		{"coupon_code,done\nA,NULL\n", done, `line 2: column "done" is "NULL"`},
 		{"coupon_code,done\nA,no\nA,yes\n", done, `line 3: duplicate coupon_code "A" has a redemption here, but no redemption on line 2`},
 		{"coupon_code,owner,done,note\nA,Smith,,yes,\nB,Doe,,no,\n", done, "line 2: the row has 5 cells"},
+		{"coupon_code,done\nA,no\nB", done, `line 3: the row ends before column "done"`},
+		{"coupon_code,note,done\nA,,no\nB,x\nC,,yes\n", done, `line 3: the row ends before column "done"`},
+		{"coupon_code,redeemed_by_order_id\nA,\nB", CouponColumns{}, `line 3: the row ends before column "redeemed_by_order_id"`},
+		{"coupon_code,redeemed_by_order_id,revoked\nA,", CouponColumns{}, `line 2: the row ends before column "revoked"`},
+		{"coupon_code,revoked\nA,false\n", CouponColumns{}, `the columns ["revoked"] are not defined`},
 		{"coupon_code\nA\n", done, `--redeemed-column names column "done"`},
 		{",coupon_code\nused,A\n", CouponColumns{}, `line 2: column 1 has no name, but has the value "used"`},
 		{"coupon_code,\nA,used\n", CouponColumns{}, "line 2: the row has 2 cells"},

@@ -23,10 +23,10 @@ type Header struct {
 	delimiter                        rune
 	columnCount                      int
 	idIndex, targetIndex, valueIndex int // -1 if the schema has no such column.
-	// These are the columns of a coupon file that are named redeemed_by_order_id, unnamed and in CouponColumns.Redeemed.
-	orderIDIndexes, unnamedIndexes []int
-	flagColumns                    []flagColumn
-	restrictionColumns             []restrictionColumn
+	// Only a coupon file has the next two kinds of column.
+	unnamedIndexes     []int
+	markColumns        []markColumn
+	restrictionColumns []restrictionColumn
 	// cells also has the unnamed cells after the last column.
 	cells []string
 	// isPadded reports a space after a delimiter.
@@ -59,6 +59,9 @@ func findHeader(prefix []byte, schemas []Schema) (header Header, dataOffset int,
 				return header, dataOffset, nil
 			}
 		}
+	}
+	if schemas[0] == Revocations {
+		return Header{Schema: Revocations, delimiter: ',', columnCount: 1, targetIndex: -1, valueIndex: -1, cells: []string{Revocations.IDColumn}}, 0, nil
 	}
 	expected := make([]string, len(schemas))
 	for index, schema := range schemas {

@@ -21,8 +21,10 @@ const (
 type ImportOptions struct {
 	// SkipExisting accepts an item or an account that exists with another stock or balance.
 	SkipExisting bool
-	// SkipRedeemed omits the coupons that are RedeemedByOrder. Otherwise they must be redeemed in the cluster too.
+	// SkipRedeemed omits the coupons that are MarkedByExport. Otherwise they must be redeemed or revoked in the cluster too.
 	SkipRedeemed bool
+	// Reason is that of the ledger entry of every adjustment.
+	Reason string
 	// ReportProgress, unless nil, receives the number of rows that each step has completed. Its calls do not overlap.
 	ReportProgress func(rowCount int)
 }

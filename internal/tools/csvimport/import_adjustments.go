@@ -28,7 +28,7 @@ func (i *importer) importAdjustments(ctx context.Context) error {
 	}
 	rejections := &ValidationError{}
 	applyRow := func(ctx context.Context, row Row) error {
-		commitTS, err := SendAdjustment(ctx, store, staged.Schema, row)
+		commitTS, err := i.sendAdjustment(ctx, row)
 		switch code := status.Code(err); {
 		case code == codes.FailedPrecondition || code == codes.AlreadyExists || code == codes.NotFound:
 			rejections.Add(&LineError{Line: row.Line, Cause: err})
@@ -76,12 +76,12 @@ func applyRowsByTarget(ctx context.Context, rows []Row, applyRow func(context.Co
 	return group.Wait()
 }
 
-// SendAdjustment applies row, whose schema is StockAdjustments or BalanceAdjustments.
-func SendAdjustment(ctx context.Context, store *client.Client, schema Schema, row Row) (commitTS uint64, err error) {
-	if schema == StockAdjustments {
-		return store.AdjustStock(ctx, &jorvikv1.AdjustStockRequest{RequestId: row.ID, ItemId: row.Target, Delta: row.Value})
+// sendAdjustment applies row, whose schema is StockAdjustments or BalanceAdjustments.
+func (i *importer) sendAdjustment(ctx context.Context, row Row) (commitTS uint64, err error) {
+	if i.staged.Schema == StockAdjustments {
+		return i.store.AdjustStock(ctx, &jorvikv1.AdjustStockRequest{RequestId: row.ID, ItemId: row.Target, Delta: row.Value, Reason: i.Reason})
 	}
-	return store.AdjustBalance(ctx, &jorvikv1.AdjustBalanceRequest{RequestId: row.ID, ShopperId: row.Target, Delta: row.Value})
+	return i.store.AdjustBalance(ctx, &jorvikv1.AdjustBalanceRequest{RequestId: row.ID, ShopperId: row.Target, Delta: row.Value, Reason: i.Reason})
 }
 
 // checkTargetsExist finds a mistyped item or shopper ID before any row is applied.

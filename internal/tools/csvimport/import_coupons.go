@@ -7,10 +7,10 @@ import (
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 )
 
-// importCoupons never creates a coupon that the file marks as redeemed, because the store can create
+// importCoupons never creates a coupon that the file marks as redeemed or revoked, because the store can create
 // only unredeemed ones, and the coupon could then be spent twice.
 func (i *importer) importCoupons(ctx context.Context) error {
-	if i.staged.HasRowsRedeemedByOrder && !i.SkipRedeemed {
+	if i.staged.HasRowsMarkedByExport && !i.SkipRedeemed {
 		if err := i.checkCouponsAreRedeemed(ctx); err != nil {
 			return err
 		}
@@ -24,7 +24,7 @@ func (i *importer) importCoupons(ctx context.Context) error {
 		i.addRows(len(unredeemedCodes), existingCodes...)
 		skippedCount := len(rows) - len(unredeemedCodes)
 		if !i.SkipRedeemed {
-			checkedCodes := selectCouponCodes(rows, RedeemedByOrder)
+			checkedCodes := selectCouponCodes(rows, MarkedByExport)
 			i.addRows(len(checkedCodes), checkedCodes...)
 			skippedCount -= len(checkedCodes)
 		}
@@ -33,29 +33,29 @@ func (i *importer) importCoupons(ctx context.Context) error {
 	})
 }
 
-// checkCouponsAreRedeemed requires that the store agrees with each row that is RedeemedByOrder.
+// checkCouponsAreRedeemed requires that the store agrees with each row that is MarkedByExport.
 func (i *importer) checkCouponsAreRedeemed(ctx context.Context) error {
 	problems := &ValidationError{}
 	err := i.processBatches(ctx, func(ctx context.Context, rows []Row) error {
-		snapshot, err := i.store.ReadSnapshot(ctx, &jorvikv1.ReadSnapshotRequest{CouponCodes: selectCouponCodes(rows, RedeemedByOrder)})
+		snapshot, err := i.store.ReadSnapshot(ctx, &jorvikv1.ReadSnapshotRequest{CouponCodes: selectCouponCodes(rows, MarkedByExport)})
 		if err != nil {
 			return err
 		}
 		isRedeemed := make(map[string]bool, len(snapshot.Coupons))
 		for _, coupon := range snapshot.Coupons {
-			isRedeemed[coupon.CouponCode] = coupon.RedeemedByOrderId != ""
+			isRedeemed[coupon.CouponCode] = coupon.RedeemedByOrderId != "" || coupon.Revoked
 		}
 		for _, row := range rows {
-			if row.Redemption == RedeemedByOrder && !isRedeemed[row.ID] {
-				cause := fmt.Errorf("coupon_code %q is redeemed in the file, but not in the cluster", row.ID)
+			if row.Redemption == MarkedByExport && !isRedeemed[row.ID] {
+				cause := fmt.Errorf("coupon_code %q is redeemed or revoked in the file, but not in the cluster", row.ID)
 				problems.Add(&LineError{Line: row.Line, Cause: cause})
 			}
 		}
 		return nil
 	})
 	if err == nil && problems.ProblemCount > 0 {
-		return fmt.Errorf("nothing was imported, because %s marks coupons as redeemed, and an import creates only unredeemed ones; "+
-			"pass --skip-redeemed to leave them out:\n%w", Coupons.ExportColumn, problems)
+		return fmt.Errorf("nothing was imported, because %s or %s marks coupons as unusable, and an import creates only unredeemed ones; "+
+			"pass --skip-redeemed to leave them out:\n%w", Coupons.ExportColumn, revokedColumn, problems)
 	}
 	return err
 }

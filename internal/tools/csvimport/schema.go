@@ -24,9 +24,11 @@ type Schema struct {
 
 // The kinds of file.
 var (
-	Items              = Schema{IDColumn: "item_id", ValueColumn: "stock", ExportColumn: "total_supplied"}
-	Accounts           = Schema{IDColumn: "shopper_id", ValueColumn: "balance", ExportColumn: "total_funded", IsMoney: true}
-	Coupons            = Schema{IDColumn: "coupon_code", ExportColumn: "redeemed_by_order_id"}
+	Items    = Schema{IDColumn: "item_id", ValueColumn: "stock", ExportColumn: "total_supplied"}
+	Accounts = Schema{IDColumn: "shopper_id", ValueColumn: "balance", ExportColumn: "total_funded", IsMoney: true}
+	Coupons  = Schema{IDColumn: "coupon_code", ExportColumn: "redeemed_by_order_id"}
+	// Revocations may also be one code a line, without a header.
+	Revocations        = Schema{IDColumn: "coupon_code"}
 	StockAdjustments   = Schema{IDColumn: "request_id", TargetColumn: "item_id", ValueColumn: "delta", AllowsNegatives: true}
 	BalanceAdjustments = Schema{IDColumn: "request_id", TargetColumn: "shopper_id", ValueColumn: "delta", AllowsNegatives: true, IsMoney: true}
 )

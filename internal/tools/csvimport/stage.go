@@ -57,10 +57,10 @@ func (e *ValidationError) Error() string {
 // StagedFile holds the rows of a valid file.
 type StagedFile struct {
 	Header
-	RowCount               int64 // Of distinct rows.
-	DuplicateCount         int64 // Of rows that are equal to an earlier row, and are skipped.
-	HasRowsRedeemedByOrder bool
-	MultilineRows          MultilineRows
+	RowCount              int64 // Of distinct rows.
+	DuplicateCount        int64 // Of rows that are equal to an earlier row, and are skipped.
+	HasRowsMarkedByExport bool
+	MultilineRows         MultilineRows
 
 	directory      string
 	rows           *rowFile
@@ -135,7 +135,7 @@ func (s *StagedFile) copyRows(ctx context.Context, reader *rowReader, partitions
 		if err != nil {
 			return err
 		}
-		s.HasRowsRedeemedByOrder = s.HasRowsRedeemedByOrder || row.Redemption == RedeemedByOrder
+		s.HasRowsMarkedByExport = s.HasRowsMarkedByExport || row.Redemption == MarkedByExport
 		index := maphash.String(seed, row.ID) % partitionCount
 		if partitions[index] == nil {
 			if partitions[index], err = createRowFile(s.directory); err != nil {

@@ -120,7 +120,7 @@ func (r *rowReader) checkNoRowIsAboveHeader(prefix []byte, dataOffset int) error
 	}
 	lineNumber := int64(0)
 	for line := range bytes.Lines(prefix) {
-		if lineNumber++; lineNumber == r.header.Line {
+		if lineNumber++; lineNumber >= r.header.Line {
 			break
 		}
 		if id := r.findRowID(line); id != "" && !r.isTitle(id, firstID) {

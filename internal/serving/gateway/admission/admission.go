@@ -56,6 +56,12 @@ func (p *Policy) AuthorizeContext(ctx context.Context, role security.Role) error
 	return p.Authorize(metadata.ValueFromIncomingContext(ctx, AuthorizationKey), role)
 }
 
+// GetTokenName returns the name of the valid token in the metadata of ctx, or an empty string.
+func (p *Policy) GetTokenName(ctx context.Context) string {
+	id, _ := p.Authenticator.IdentifyToken(cmp.Or(metadata.ValueFromIncomingContext(ctx, AuthorizationKey)...))
+	return p.Authenticator.GetToken(id).Name
+}
+
 // WaitForRevocation returns the error of a token that has lost role, or nil once ctx ends.
 func (p *Policy) WaitForRevocation(ctx context.Context, role security.Role) error {
 	for {

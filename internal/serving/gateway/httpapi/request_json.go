@@ -36,6 +36,9 @@ func decodeRequestJSON(data []byte, request proto.Message) error {
 	if !json.Valid(data) { // protojson reads a number with an empty exponent, such as 1e, as 1.
 		return json.Unmarshal(data, new(json.RawMessage))
 	}
+	if block, isBlock := request.(*jorvikv1.SetAccountsBlockedRequest); isBlock && !block.Blocked && proto.Size(request) > 0 {
+		return checkBlockedIsGiven(data)
+	}
 	if !hasZeroInRequiredNumber(request) {
 		return nil
 	}
@@ -72,6 +75,17 @@ func checkRefundAmount(data []byte) error {
 		return err
 	}
 	return errors.New("amount is null; give a number, which may be 0")
+}
+
+// checkBlockedIsGiven refuses a request that would unblock its accounts by an omission.
+func checkBlockedIsGiven(data []byte) error {
+	var given struct {
+		Blocked *bool `json:"blocked"`
+	}
+	if err := json.Unmarshal(data, &given); err != nil || given.Blocked != nil {
+		return err
+	}
+	return errors.New("blocked is absent or null; it is required, and may be false")
 }
 
 type adjustmentRequest interface{ GetDelta() int64 }
