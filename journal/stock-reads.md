@@ -65,3 +65,22 @@ One command for both rows, or that sum in the stock's row, would remove it. Neit
 ## Tests that changed
 
 `TestReadsDoNotGrowWithTheNumberOfCallers` allows one more read for 300 callers than for one, because they make the item popular before its first read has ended.
+
+## Overlapping refreshes
+
+On 90 servers the median gateway's stale reads had a p99 of 161 ms, and its fresh reads of 293. An item had one refresh at a time. So just before the next one
+arrived, its age was that of its oldest lock plus **two** latencies of a refresh, each of which asks the oracle and then the shard.
+
+Up to four refreshes now overlap, 20 ms apart while a lock keeps the snapshot old. After slow refreshes they start from a quarter of the limit instead of half.
+
+The trace of `TestReadsBesideAbandonedOrders` for 8 s, with up to 8 ms one way and three times its pauses, has orders of 29 / 56 ms and fresh reads of 128 / 187. Three seeds:
+
+| Build | The hot item's stale reads above 30 ms | Their p99, ms | The other items' |
+|---|---|---|---|
+| One refresh at a time | 2.8%; 2.9%; 4.5% | 41; 40; 49 | 0.1% to 0.2% |
+| Overlapping | 0.6%; 0; 0.1% | 25; 19; 19 | 0 |
+
+- We expected abandoned orders and cancellations to be the cause. Without either, fresh reads still took 112 to 125 ms: some host is nearly always paused, and its ordinary locks last.
+- A first version also took the snapshot's lag from ordinary reads, which have none. It then returned to sparse refreshes after every miss, and never recovered.
+- **The bound still forces a wait** once a lock is older than about 150 ms, because its order may have been answered. So a stale read's p99 stays near a fresh read's minus 200 ms.
+  Counting locked units as sold would never wait, but would show orders that have not committed. That is not built.

@@ -150,3 +150,18 @@ func TestLockedItemStaysCachedAndDelaysNoOther(t *testing.T) {
 	c.RunFor(time.Second)
 	require.Equal(t, []string{"lamp"}, c.readCached(t, "lamp", "rug"))
 }
+
+// A refresh's latency and the lock's age together are below the limit of 200 ms, but a second latency would exceed it.
+func TestSlowRefreshesMakeNoCallWaitWithinTheLimit(t *testing.T) {
+	for _, each := range []struct{ latency, lockAge time.Duration }{{140 * time.Millisecond, 0}, {60 * time.Millisecond, 90 * time.Millisecond}} {
+		c := newClockStore(func() time.Duration { return each.latency })
+		c.lockAges["lamp"] = each.lockAge
+		for callIndex := range 1000 {
+			isAnswered := false
+			request := &jorvikv1.GetItemRequest{ItemId: "lamp", MaxStalenessMs: 200}
+			c.service.GetRecentItem(request, func(*jorvikv1.Item, time.Duration, error) { isAnswered = true })
+			require.True(t, isAnswered || callIndex < 300, "call %d with %+v", callIndex, each)
+			c.RunFor(3 * time.Millisecond)
+		}
+	}
+}

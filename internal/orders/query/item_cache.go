@@ -23,7 +23,7 @@ const (
 	recentEntryCount        = 1 << 16
 )
 
-// itemCache serves reads that allow staleness. It has at most one read and one refresh of an item in
+// itemCache serves reads that allow staleness. It has at most one read and maxOpenRefreshCount refreshes of an item in
 // progress, so the servers' load does not grow with the number of callers.
 type itemCache struct {
 	partitions [itemCachePartitionCount]itemCachePartition
@@ -54,8 +54,9 @@ type cachedItem struct {
 	latest itemResult
 	demand itemDemand
 	// A read waits for the item's locks, and a refresh does not. isScheduled is set while refreshes follow each other.
-	isReading, isRefreshing, isScheduled bool
-	isEvicted                            bool
+	isReading, isScheduled bool
+	isEvicted              bool
+	openRefreshCount       uint8
 	// partition and itemID never change.
 	partition *itemCachePartition
 	itemID    string
@@ -170,12 +171,16 @@ func (p *itemCachePartition) evictEntries() {
 	}
 }
 
-// beginRefresh reports whether no refresh was in progress.
-func (c *cachedItem) beginRefresh() (hasBegun bool) {
+// beginRefresh reports whether the entry is to be refreshed now, and returns when the following refresh is due.
+func (c *cachedItem) beginRefresh(now time.Duration) (dueAt time.Duration, hasBegun bool) {
 	c.partition.mutex.Lock()
 	defer c.partition.mutex.Unlock()
-	hasBegun, c.isRefreshing = !c.isRefreshing, true
-	return hasBegun
+	if c.isScheduled = c.isScheduled && c.demand.refreshCount > 0; !c.isScheduled || c.openRefreshCount == maxOpenRefreshCount {
+		return 0, false
+	}
+	c.openRefreshCount++
+	c.demand.refreshCount, c.demand.lastStartAt = c.demand.refreshCount-1, now
+	return c.demand.getRefreshTime(), true
 }
 
 // stopRefreshes leaves the next read to a call.
@@ -189,7 +194,8 @@ func (c *cachedItem) stopRefreshes() {
 func (r *Reader) replaceRefresh(entry *cachedItem) {
 	entry.partition.mutex.Lock()
 	wasReading := entry.isReading
-	entry.isReading, entry.isRefreshing = true, false
+	entry.isReading, entry.isScheduled = true, false
+	entry.openRefreshCount--
 	entry.partition.mutex.Unlock()
 	if !wasReading {
 		r.readItem(entry)
@@ -205,7 +211,7 @@ func (r *Reader) readItem(entry *cachedItem) {
 		} else if err == nil {
 			result.err = newAbsenceError("item_id", entry.itemID, snapshot.SnapshotTs)
 		}
-		if dueAt, isDue := r.storeResult(entry, result, result.requestedAt, false); isDue {
+		if dueAt, isDue := r.storeResult(entry, result, result.requestedAt, false, 0); isDue {
 			r.Loop.Post(func() { r.scheduleRefresh(entry, dueAt, r.Runtime.Now()) })
 		}
 	})
@@ -213,7 +219,9 @@ func (r *Reader) readItem(entry *cachedItem) {
 
 // storeResult ends a read or a refresh that began at startedAt. It answers the waiters that result
 // satisfies, starts a read for the others, and returns when the next refresh is due.
-func (r *Reader) storeResult(entry *cachedItem, result itemResult, startedAt loop.Instant, isRefresh bool) (dueAt time.Duration, isDue bool) {
+func (r *Reader) storeResult(entry *cachedItem, result itemResult, startedAt loop.Instant, isRefresh bool,
+	refreshLatency time.Duration,
+) (dueAt time.Duration, isDue bool) {
 	hasFailed := result.hasFailed()
 	var answered, remaining []itemWaiter
 	entry.partition.mutex.Lock()
@@ -229,10 +237,15 @@ func (r *Reader) storeResult(entry *cachedItem, result itemResult, startedAt loo
 		entry.item.Store(result.item)
 	}
 	isStillReading := isRefresh && entry.isReading
-	entry.waiters, entry.isReading, entry.isRefreshing = remaining, isStillReading || len(remaining) > 0, entry.isRefreshing && !isRefresh
-	dueAt, isDue = entry.demand.takeRefresh(startedAt.Monotonic(), entry.latest.requestedAt.Monotonic())
-	entry.isScheduled = isDue && !hasFailed
-	isDue = entry.isScheduled
+	entry.waiters, entry.isReading = remaining, isStillReading || len(remaining) > 0
+	if isRefresh {
+		entry.openRefreshCount--
+	}
+	if entry.demand.recordResult(startedAt.Monotonic()); isRefresh && !hasFailed {
+		entry.demand.recordRefresh(startedAt.Monotonic()-result.requestedAt.Monotonic(), refreshLatency)
+	}
+	entry.isScheduled = entry.demand.refreshCount > 0 && !hasFailed
+	dueAt, isDue = entry.demand.getRefreshTime(), entry.isScheduled
 	entry.partition.mutex.Unlock()
 	if len(remaining) > 0 && !isStillReading {
 		r.readItem(entry)

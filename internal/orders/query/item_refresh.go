@@ -6,9 +6,11 @@ import (
 	"slices"
 	"sort"
 	"time"
+	"unsafe"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/loop"
+	"github.com/jorvik-market/jorvik/internal/base/prefetch"
 	"github.com/jorvik-market/jorvik/internal/base/wire"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/kv/txn"
@@ -60,10 +62,10 @@ type refreshList struct {
 // scheduleRefresh reads entry again in the tick of dueAt, unless that tick is full or entry already has an earlier one.
 func (r *Reader) scheduleRefresh(entry *cachedItem, dueAt, now time.Duration) {
 	schedule, tick := &r.items.refreshes, max(dueAt, now+refreshTick).Truncate(refreshTick)
-	entries := schedule.ticks[tick]
 	if entry.refreshAt != 0 && entry.refreshAt <= tick {
 		return
 	}
+	entries := schedule.ticks[tick]
 	if len(entries) == maxRefreshesPerTick {
 		entry.stopRefreshes()
 		return
@@ -81,19 +83,25 @@ func (r *Reader) startRefreshes(tick time.Duration) {
 	routes, _ := r.Metadata.GetRoutes()
 	var lists []*refreshList
 	openLists := make([]*refreshList, len(routes)+1)
-	for _, entry := range r.items.refreshes.ticks[tick] {
+	entries, requestedAt := r.items.refreshes.ticks[tick], loop.GetInstant(r.Runtime)
+	for index, entry := range entries {
+		prefetchEntries(entries, index)
 		if entry.refreshAt != tick { // It has moved to an earlier tick.
 			continue
 		}
-		if entry.refreshAt = 0; !entry.beginRefresh() {
+		entry.refreshAt = 0
+		dueAt, hasBegun := entry.beginRefresh(requestedAt.Monotonic())
+		if !hasBegun {
 			continue
 		}
+		r.scheduleRefresh(entry, dueAt, requestedAt.Monotonic())
 		if entry.keys == nil {
 			entry.position, entry.keys = schema.GetStockPosition(entry.itemID), schema.ListChangingItemKeys(entry.itemID)
 		}
 		list := &openLists[sort.Search(len(routes), func(i int) bool { return routes[i].Range.End > entry.position })]
 		if *list == nil || len((*list).keys)+len(entry.keys) > kv.MaxKeyListSize {
-			*list = &refreshList{}
+			count := min(len(entries)/len(openLists)*5/4+1, kv.MaxKeyListSize/len(entry.keys)+1)
+			*list = &refreshList{entries: make([]*cachedItem, 0, count), keys: make(kv.KeyList, 0, count*len(entry.keys))}
 			lists = append(lists, *list)
 		}
 		(*list).entries, (*list).keys = append((*list).entries, entry), append((*list).keys, entry.keys...)
@@ -101,7 +109,7 @@ func (r *Reader) startRefreshes(tick time.Duration) {
 	if delete(r.items.refreshes.ticks, tick); len(lists) == 0 {
 		return
 	}
-	requestedAt, keyLists := loop.GetInstant(r.Runtime), make([]kv.KeyList, len(lists))
+	keyLists := make([]kv.KeyList, len(lists))
 	for index, list := range lists {
 		keyLists[index] = list.keys
 	}
@@ -110,13 +118,25 @@ func (r *Reader) startRefreshes(tick time.Duration) {
 	})
 }
 
+// prefetchEntries overlaps the cache misses of a loop over entries that has reached index.
+func prefetchEntries(entries []*cachedItem, index int) {
+	const distance = 4
+	if index+2*distance < len(entries) {
+		prefetch.Object(entries[index+2*distance])
+	}
+	if index+distance < len(entries) {
+		prefetch.Object(unsafe.SliceData(entries[index+distance].keys))
+	}
+}
+
 func (r *Reader) finishRefreshes(entries []*cachedItem, requestedAt loop.Instant, result txn.SettledResult) {
 	schedule, now, rows := &r.items.refreshes, r.Runtime.Now(), wire.NewReader(result.Rows)
 	if result.Err == nil {
 		schedule.addFreshSnapshot(freshSnapshot{result.FreshTS, requestedAt})
 	}
 	var counter, adjusted kv.SettledRow
-	for _, entry := range entries {
+	for index, entry := range entries {
+		prefetchEntries(entries, index)
 		counter.Decode(&rows)
 		adjusted.Decode(&rows)
 		refreshed, isKnown := itemResult{}, counter.SnapshotTS != 0 && adjusted.SnapshotTS == counter.SnapshotTS
@@ -130,7 +150,7 @@ func (r *Reader) finishRefreshes(entries []*cachedItem, requestedAt loop.Instant
 		}
 		if !isKnown && refreshed.err == nil {
 			r.replaceRefresh(entry)
-		} else if dueAt, isDue := r.storeResult(entry, refreshed, requestedAt, true); isDue {
+		} else if dueAt, isDue := r.storeResult(entry, refreshed, requestedAt, true, now-requestedAt.Monotonic()); isDue {
 			r.scheduleRefresh(entry, dueAt, now)
 		}
 	}
