@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"filippo.io/age"
 	"github.com/stretchr/testify/require"
@@ -34,7 +35,9 @@ func TestContinuousBackupToADirectory(t *testing.T) {
 	require.Contains(t, target.run(1, "restore --until 2020-01-01T00:00:00+02:00", url).stderr, "the backup lasts from")
 	require.Contains(t, target.run(1, "restore", url+"-misspelt").stderr, "no backup can be read there")
 	restored := target.run(0, "restore --until", until, url, "--identity", identityPath)
-	require.Contains(t, restored.stdout, until)
+	untilTime, err := time.Parse(time.RFC3339Nano, until) // JSON keeps the trailing zeros of the milliseconds.
+	require.NoError(t, err)
+	require.Contains(t, restored.stdout, formatBackupTime(untilTime))
 	require.Contains(t, restored.stderr, "1 restored holds do not expire")
 	require.Contains(t, target.run(0, "export orders").stdout, "first")
 	require.NotContains(t, target.run(0, "export orders").stdout, "second")
