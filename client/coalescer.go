@@ -47,6 +47,7 @@ type coalescer[Request, Response any] struct {
 	sendTogether func(context.Context, []Request) ([]answer[Response], error)
 
 	callCount atomic.Int64
+	latency   flow.CallLatency
 	soloUntil atomic.Pointer[time.Time]
 	mutex     sync.Mutex
 	open      *sharedSend[Request, Response]
@@ -136,7 +137,11 @@ func (c *coalescer[Request, Response]) getGatherTime(callCount int64) time.Durat
 	if c.client.config.DisableRetries || soloUntil != nil && callCount <= maxSoloCount && time.Now().Before(*soloUntil) {
 		return 0
 	}
-	return max(flow.GetClientGatherTime(callCount), min(time.Duration(callCount/callsPerMillisecond)*time.Millisecond, maxGatherTime))
+	minTime := flow.GetClientGatherTime(callCount)
+	if minTime == 0 {
+		return 0
+	}
+	return max(minTime, min(time.Duration(callCount/callsPerMillisecond)*time.Millisecond, maxGatherTime), c.latency.GetGatherTime())
 }
 
 // repeatCall completes a call whose shared message gave it lastError.
@@ -204,7 +209,9 @@ func (c *coalescer[Request, Response]) send(shared *sharedSend[Request, Response
 		}
 	})
 	defer timer.Stop()
+	sentAt := time.Now()
 	shared.answers, shared.err = c.sendTogether(ctx, shared.requests)
+	c.latency.Record(time.Since(sentAt))
 	switch code := status.Code(shared.err); {
 	case code == codes.Unimplemented || code == codes.PermissionDenied:
 		c.beginSoloPeriod()

@@ -39,3 +39,18 @@ half of the time in bursts of 30 ms. One run each, as p50 / p99 in ms. The secon
 ## Tests that changed
 
 `client/gateway_share_test.go` moved to `internal/serving/balancer/share_test.go`. Its model follows the interval, which is now 50 ms.
+
+## Packets between clients and gateways
+
+A worker of the whole sale sent about 4,200 messages a second, of which 1,000 had orders. Calls now gather for a twelfth of their latency, up to 5 ms, in the Go client and in `bench`,
+and `bench` sends stale reads every 2 ms. At the latencies of 90 servers that leaves about 2,300 (calculated).
+
+12,000 attempts/s for 10 s on four vCPUs with one server, where calls take 12 ms, so that only the stale reads gather longer. Two runs each, alternately:
+
+| Build | Gateway, µs an attempt | Worker | TCP segments of all processes | Orders' p50, ms |
+|---|---|---|---|---|
+| Before | 85; 83 | 82; 79 | 83,608; 86,059 | 7.4; 6.9 |
+| With longer gathering, and prefetches in the refreshes' loops | 77; 80 | 72; 75 | 85,111; 77,946 | 5.8; 7.3 |
+| That, and a pause of 1 ms after each write of a gateway to a connection with 16 open calls | 79; 76 | 74; 71 | 68,210; 66,697 | 7.4; 8.4 |
+
+The pause was not kept. It saved no CPU, also not for 30,000 unary orders a second (61 and 59 µs against 54 and 59), and added 1 to 3 ms.

@@ -16,6 +16,9 @@ import (
 // At these rates of reads a connection's goroutines are mostly idle, in the gateway too.
 const unaryReaderRate, batchReaderRate = 50_000, 250_000
 
+// batchInterval is the time between two batches of stale reads, unless they would be split.
+const batchInterval = 2 * time.Millisecond
+
 // cachedRead is a GetItem call that allows staleness.
 type cachedRead struct {
 	due    time.Duration
@@ -43,6 +46,7 @@ func (r *run) repeatCachedReads() {
 	defer cancel()
 	r.background.Go(func() { c.advanceBaselines(ctx) })
 	rate := float64(r.Spec.CachedReadRate) / float64(r.WorkerCount)
+	minInterval := sendInterval
 	sendScheduled, readerCount := c.sendUnaryCalls, int64(r.countConnections(rate/unaryReaderRate))
 	switch {
 	case r.callClient != nil:
@@ -51,11 +55,14 @@ func (r *run) repeatCachedReads() {
 	case r.Spec.BatchStockReads && r.Interface == InterfaceStream:
 		// Each batch chooses its gateway, so these readers need not be a multiple of them.
 		sendScheduled, readerCount = c.sendBatches, int64(math.Ceil(rate/batchReaderRate))
+		if rate*batchInterval.Seconds() <= maxCallsPerBatch*float64(readerCount) {
+			minInterval = batchInterval
+		}
 	}
 	var readers sync.WaitGroup
 	for number := range readerCount {
 		readers.Go(func() {
-			sendScheduled(callSchedule{rate: r.Spec.CachedReadRate, first: number, step: readerCount, minInterval: sendInterval})
+			sendScheduled(callSchedule{rate: r.Spec.CachedReadRate, first: number, step: readerCount, minInterval: minInterval})
 		})
 	}
 	readers.Wait()

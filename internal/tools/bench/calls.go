@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/jorvik-market/jorvik/client"
+	"github.com/jorvik-market/jorvik/internal/base/flow"
 	"github.com/jorvik-market/jorvik/internal/tools/gatewaypool"
 )
 
@@ -72,6 +73,7 @@ type caller struct {
 	group       sync.WaitGroup
 	batches     *pool[[]call]
 	log         intervalBuffers
+	latency     flow.CallLatency
 }
 
 func (r *run) newCaller(op operation) *caller {
@@ -144,7 +146,9 @@ func (c *caller) sendWrites(calls []call) {
 
 func (c *caller) sendCalls(ctx context.Context, calls []call) {
 	c.callGateway(func(gateway *gatewaypool.Gateway) bool {
+		sentAt := time.Now()
 		c.send(ctx, gateway, calls)
+		c.latency.Record(time.Since(sentAt))
 		return calls[0].err == nil
 	})
 }
@@ -230,6 +234,8 @@ type callSchedule struct {
 	rate        int64 // Over all workers.
 	first, step int64
 	minInterval time.Duration // Between two groups of calls.
+	// latency, unless nil, lengthens minInterval as in the Go client.
+	latency *flow.CallLatency
 }
 
 func (g *generator) getCallDue(rate, number int64) time.Duration {
@@ -246,6 +252,9 @@ func (r *run) followSchedule(schedule callSchedule, submit, skip func([]call)) {
 		}
 		if due > now {
 			due = max(due, now+schedule.minInterval)
+			if schedule.latency != nil {
+				due = max(due, now+schedule.latency.GetGatherTime())
+			}
 		}
 		now = r.sleepUntil(due)
 		handle, end := submit, min(now+1, r.schedule.duration)
@@ -269,7 +278,7 @@ func (r *run) repeatOperation(op operation, rate int64) {
 	defer c.finish()
 	schedule := callSchedule{rate: rate, step: 1, minInterval: sendInterval / 4}
 	if op.batchSize > 1 {
-		schedule.minInterval = sendInterval
+		schedule.minInterval, schedule.latency = sendInterval, &c.latency
 	}
 	r.followSchedule(schedule, c.submit, func(calls []call) { r.skipCalls(&c.log, calls) })
 }

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"slices"
 	"sync"
 	"time"
 )
@@ -79,15 +80,23 @@ func (r *run) sendPayments() {
 		callers[kind] = r.newCaller(r.newSettlements(settlement(kind), batchSize))
 		defer callers[kind].finish()
 	}
+	var gathered [settlementNone][]call
 	for tick := int64(0); ; tick++ {
 		due := time.Duration(tick) * paymentTick
 		r.sleepUntil(due)
 		ordersByKind, isLast := r.payments.take(tick)
 		for kind, orders := range ordersByKind {
-			calls := make([]call, len(orders))
-			for index, held := range orders {
-				calls[index] = call{number: held.index, due: due, order: held}
+			calls := slices.Grow(gathered[kind], len(orders))
+			for _, held := range orders {
+				calls = append(calls, call{number: held.index, due: due, order: held})
 			}
+			// As in the Go client, slow calls gather for longer. They count from their own tick.
+			if r.Interface == InterfaceStream && !isLast && len(calls) > 0 && len(calls) < maxCallsPerBatch/2 &&
+				due+paymentTick-calls[0].due <= callers[kind].latency.GetGatherTime() {
+				gathered[kind] = calls
+				continue
+			}
+			gathered[kind] = nil
 			callers[kind].submit(calls)
 		}
 		if isLast {

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"sync/atomic"
 
+	"github.com/jorvik-market/jorvik/internal/network/transport"
 	"github.com/jorvik-market/jorvik/internal/serving/gateway/budget"
 	"github.com/jorvik-market/jorvik/internal/serving/process"
 )
@@ -36,7 +37,7 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &connection{Connection: l.limiter.AdmitConnection(socket)}, nil
+	return &connection{Connection: l.limiter.AdmitConnection(transport.NewDirectSocket(socket))}, nil
 }
 
 // connection charges what net/http reads before it calls a handler.
