@@ -37,7 +37,7 @@ func TestContinuousBackupToADirectory(t *testing.T) {
 	restored := target.run(0, "restore --until", until, url, "--identity", identityPath)
 	untilTime, err := time.Parse(time.RFC3339Nano, until) // JSON keeps the trailing zeros of the milliseconds.
 	require.NoError(t, err)
-	require.Contains(t, restored.stdout, formatBackupTime(untilTime))
+	require.Contains(t, restored.stdout, untilTime.Format(time.RFC3339Nano))
 	require.Contains(t, restored.stderr, "1 restored holds do not expire")
 	require.Contains(t, target.run(0, "export orders").stdout, "first")
 	require.NotContains(t, target.run(0, "export orders").stdout, "second")
