@@ -71,8 +71,11 @@ func TestSlowServerIsSuspectedAndNotRelayed(t *testing.T) {
 		o.run(time.Second, o.delayFirst(usualDelay, usualDelay))
 		o.run(1300*time.Millisecond, o.delayFirst(lateDelay, lateDelay))
 		require.Equal(t, []Suspect{{Address: o.servers[0]}}, o.ListSuspects(), "%d servers", serverCount)
-		o.run(TickInterval, o.delayFirst(lateDelay, lateDelay)) // A new suspicion goes to all servers at once.
-		require.LessOrEqual(t, len(o.actions.Probes), maxProbesPerTick+2)
+		require.LessOrEqual(t, len(o.actions.Probes), serverCount+2, "a new suspicion goes to each server once")
+		for range 2 * minBroadcastTicks {
+			o.run(TickInterval, o.delayFirst(lateDelay, lateDelay))
+			require.LessOrEqual(t, len(o.actions.Probes), maxProbesPerTick+2)
+		}
 		o.run(4*time.Second, o.delayFirst(usualDelay, usualDelay))
 		require.NotEmpty(t, o.ListSuspects())
 		o.run(10*time.Second, o.delayFirst(usualDelay, usualDelay))

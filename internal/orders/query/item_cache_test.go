@@ -103,6 +103,12 @@ func (c *clockStore) ReadSettled(lists []kv.KeyList, done func(int, txn.SettledR
 func (c *clockStore) getLockAge(itemID string) time.Duration { return c.lockAges[itemID] }
 
 func TestRecentItemIsNeverOlderThanItsLimit(t *testing.T) {
+	t.Run("without locks", func(t *testing.T) { checkItemAges(t, false) })
+	t.Run("with locks", func(t *testing.T) { checkItemAges(t, true) })
+}
+
+// checkItemAges requires the exact lifetime of every answer, unless hasLocks: a snapshot below a lock has an earlier date.
+func checkItemAges(t *testing.T, hasLocks bool) {
 	random := rand.New(rand.NewPCG(1, 2))
 	c := newClockStore(func() time.Duration { return time.Duration(random.Int64N(int64(300 * time.Millisecond))) })
 	const callCount = 20_000
@@ -112,7 +118,9 @@ func TestRecentItemIsNeverOlderThanItsLimit(t *testing.T) {
 			c.failure = txn.ErrUnavailable
 		}
 		request := &jorvikv1.GetItemRequest{ItemId: fmt.Sprint("item", random.IntN(3)), MaxStalenessMs: 1 + random.Uint32N(400)}
-		c.lockAges[request.ItemId] = time.Duration(random.IntN(3)*(random.IntN(300)-30)) * time.Millisecond
+		if hasLocks {
+			c.lockAges[request.ItemId] = time.Duration(random.IntN(3)*(random.IntN(300)-30)) * time.Millisecond
+		}
 		sentAt, staleness := c.Now(), time.Duration(request.MaxStalenessMs)*time.Millisecond
 		c.service.GetRecentItem(request, func(item *jorvikv1.Item, lifetime time.Duration, err error) {
 			if answeredCount++; err != nil {
@@ -123,6 +131,9 @@ func TestRecentItemIsNeverOlderThanItsLimit(t *testing.T) {
 			require.Equal(t, request.ItemId, item.ItemId)
 			require.GreaterOrEqual(t, readAt, sentAt-staleness)
 			require.LessOrEqual(t, lifetime, max(readAt+staleness-c.Now(), 0))
+			if !hasLocks {
+				require.Equal(t, max(readAt+staleness-c.Now(), 0), lifetime)
+			}
 			if lifetime > 0 && lifetime == readAt+staleness-c.Now() {
 				exactCount++
 			}

@@ -23,6 +23,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/orders/ordertest"
 	"github.com/jorvik-market/jorvik/internal/orders/schema"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
+	"github.com/jorvik-market/jorvik/internal/testkit/testruntime"
 )
 
 var (
@@ -290,13 +291,18 @@ func newBatchPlacer(service *Writer, name string, batchSize, orderCount int) fun
 
 func TestAllocationCountIsIndependentOfBatchSize(t *testing.T) {
 	service := newRealTimeWriter(t, immediateCoordinator{})
+	const maxAllocationCount = 5.0
+	if !testruntime.HasRaceDetector {
+		require.LessOrEqual(t, testing.AllocsPerRun(10, newBatchPlacer(service, "test", 1000, 11_000)), maxAllocationCount)
+		return
+	}
 	// With the race detector, a sync.Pool drops a quarter of its items at random, so only the lowest count is stable.
-	const runCount = 30
-	placeBatch, lowestCount := newBatchPlacer(service, "test", 1000, 2*runCount*1000), math.Inf(1)
-	for range runCount {
+	const maxRunCount = 300
+	placeBatch, lowestCount := newBatchPlacer(service, "test", 1000, 2*maxRunCount*1000), math.Inf(1)
+	for run := 0; run < maxRunCount && lowestCount > maxAllocationCount; run++ {
 		lowestCount = min(lowestCount, testing.AllocsPerRun(1, placeBatch))
 	}
-	require.LessOrEqual(t, lowestCount, 5.0)
+	require.LessOrEqual(t, lowestCount, maxAllocationCount)
 }
 
 // BenchmarkPlaceOrders measures validation, the copy table and the mutations. With -cpu above 1,

@@ -14,32 +14,36 @@ import (
 
 // The durations below are simulated, so they do not depend on the machine.
 func TestWritesResumeAfterLeaderFailure(t *testing.T) {
+	const ms = time.Millisecond
 	for _, test := range []struct {
-		name    string
-		fail    func(c *cluster, leader *testNode)
-		timeout time.Duration
+		name string
+		fail func(c *cluster, leader *testNode)
+		// earlyTimeout applies in the first 300 ms of load, before the servers count as busy.
+		earlyTimeout, timeout time.Duration
 	}{
-		{"kill", func(_ *cluster, n *testNode) { n.Kill() }, 100 * time.Millisecond},
-		{"kill and restart", func(_ *cluster, n *testNode) { n.Kill(); n.start() }, 100 * time.Millisecond},
-		{"pause", func(_ *cluster, n *testNode) { n.Pause() }, 400 * time.Millisecond},
-		{"power loss", func(_ *cluster, n *testNode) { n.LosePower() }, 400 * time.Millisecond},
-		{"partition", func(c *cluster, n *testNode) { c.partition(n) }, 400 * time.Millisecond},
+		{"kill", func(_ *cluster, n *testNode) { n.Kill() }, 100 * ms, 100 * ms},
+		{"kill and restart", func(_ *cluster, n *testNode) { n.Kill(); n.start() }, 100 * ms, 100 * ms},
+		{"pause", func(_ *cluster, n *testNode) { n.Pause() }, 1200 * ms, 400 * ms},
+		{"power loss", func(_ *cluster, n *testNode) { n.LosePower() }, 1200 * ms, 400 * ms},
+		{"partition", func(c *cluster, n *testNode) { c.partition(n) }, 1200 * ms, 400 * ms},
 		{"cannot send", func(c *cluster, n *testNode) {
 			c.PartitionOneWay([]*simenv.Host{n.Host}, []*simenv.Host{c.nodes[1].Host, c.nodes[2].Host})
-		}, 400 * time.Millisecond},
+		}, 1200 * ms, 400 * ms},
 		{"cannot receive", func(c *cluster, n *testNode) {
 			c.PartitionOneWay([]*simenv.Host{c.nodes[1].Host, c.nodes[2].Host}, []*simenv.Host{n.Host})
-		}, 500 * time.Millisecond},
-		{"stalled disk", func(_ *cluster, n *testNode) { n.StallDisk(time.Hour) }, 1400 * time.Millisecond},
+		}, 1200 * ms, 500 * ms},
+		{"stalled disk", func(_ *cluster, n *testNode) { n.StallDisk(time.Hour) }, 1400 * ms, 1400 * ms},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			for seed := range uint64(10) {
-				c := newCluster(t, clusterOptions{seed: seed})
-				c.startLoad(2*time.Millisecond, 0)
-				c.RunFor(c.DrawDuration(300*time.Millisecond, 600*time.Millisecond))
-				require.Same(t, c.nodes[0], c.waitForLeader(0).node)
-				test.fail(c, c.nodes[0])
-				require.True(t, c.tryWrite(0, test.timeout), "seed %d", seed)
+				for minLoadDuration, timeout := range map[time.Duration]time.Duration{0: test.earlyTimeout, 300 * ms: test.timeout} {
+					c := newCluster(t, clusterOptions{seed: seed})
+					c.startLoad(2*ms, 0)
+					c.RunFor(c.DrawDuration(minLoadDuration, minLoadDuration+300*ms))
+					require.Same(t, c.nodes[0], c.waitForLeader(0).node)
+					test.fail(c, c.nodes[0])
+					require.True(t, c.tryWrite(0, timeout), "seed %d, at least %v of load", seed, minLoadDuration)
+				}
 			}
 		})
 	}
