@@ -19,10 +19,18 @@ start_job() {
   shift
   (
     set +m
-    TIMEFORMAT="wall %0R s, CPU %0U + %0S s"
-    time "$@"
+    TIMEFORMAT="$(printf '%-16s' "$name") from $SECONDS s: wall %0R s, CPU %0U + %0S s"
+    # With errexit, a failure would end this shell before it has recorded the time.
+    set +e
+    { time { (set -e; "$@") 2>&1; }; } 2>>"$job_directory/times"
   ) </dev/null >"$job_directory/$name" 2>&1 &
   job_names[$!]=$name
+}
+
+# print_job_times lists the finished jobs, in the order in which they ended.
+print_job_times() {
+  echo "==> times"
+  cat "$job_directory/times"
 }
 
 # wait_for_jobs prints the output of each started job. If any has failed, it prints those last, and exits.
@@ -43,6 +51,7 @@ wait_for_jobs() {
     cat "$job_directory/$name"
   done
   if ((${#failed_names[@]} > 0)); then
+    print_job_times
     echo "==> failed after $SECONDS s: ${failed_names[*]}"
     exit 1
   fi

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/jorvik-market/jorvik/internal/testkit/testruntime"
 	"github.com/jorvik-market/jorvik/internal/tools/localcluster"
 )
 
@@ -18,10 +19,6 @@ var (
 	seed       = flag.Uint64("seed", 1, "seed of the traffic and of random faults")
 	binaryPath = flag.String("binary", "", "test this jorvik binary instead of building one")
 )
-
-// coresPerCluster leaves spare cores when .ci/run runs these tests with and without the race detector at once.
-// journal/ci-time.md has the CPU time of a cluster.
-const coresPerCluster = 6
 
 // clusterSlots bounds the number of clusters that run at once.
 var clusterSlots chan struct{}
@@ -38,10 +35,12 @@ func TestMain(m *testing.M) {
 }
 
 func runTests(m *testing.M) error {
-	minSlotCount := 2
+	// coresPerCluster leaves spare cores when .ci/run runs these tests with and without the race detector at once.
+	// A cluster lives longer with it, so more of those run. journal/ci-time.md has the CPU time of a cluster.
+	minSlotCount, coresPerCluster := 2, 6
 	var buildFlags []string
-	if hasRaceDetector {
-		minSlotCount, buildFlags = 1, []string{"-race"}
+	if testruntime.HasRaceDetector {
+		minSlotCount, coresPerCluster, buildFlags = 1, 4, []string{"-race"}
 	}
 	clusterSlots = make(chan struct{}, max(selectBySize(minSlotCount, 1), runtime.NumCPU()/selectBySize(coresPerCluster, 16)))
 	directory, err := os.MkdirTemp("", "jorvik-fault-")
@@ -70,7 +69,7 @@ func runTests(m *testing.M) error {
 func getSessionRate() int {
 	const raceSessionsPerCore = 20
 	rate := selectBySize(200, 1500)
-	if hasRaceDetector {
+	if testruntime.HasRaceDetector {
 		return min(rate, raceSessionsPerCore*runtime.NumCPU())
 	}
 	return rate

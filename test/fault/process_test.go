@@ -16,6 +16,7 @@ import (
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
 	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/testkit/testruntime"
 	"github.com/jorvik-market/jorvik/internal/tools/bench"
 	"github.com/jorvik-market/jorvik/internal/tools/localcluster"
 )
@@ -150,7 +151,7 @@ func placeRequiredOrder(ctx context.Context, store *client.Client, request *jorv
 	for deadline := time.Now().Add(retryTimeout); ; time.Sleep(retryInterval) {
 		result := store.PlaceOrder(ctx, request)
 		isOverloaded := result.Status == client.StatusRefused && errors.Is(result.Err, order.ErrOverloaded)
-		if !hasRaceDetector || !isOverloaded || time.Now().After(deadline) {
+		if !testruntime.HasRaceDetector || !isOverloaded || time.Now().After(deadline) {
 			return result
 		}
 	}

@@ -73,3 +73,7 @@ func computeMemoryLimit(plannedSize, budget ByteSize) ByteSize {
 	const runtimeOverhead = 32 * MiB
 	return max(budget-budget/8, plannedSize+plannedSize/8+runtimeOverhead)
 }
+
+// RequestHugePages asks for transparent huge pages on the first size bytes of the heap, in a process that does not
+// call TuneGarbageCollector.
+func RequestHugePages(size ByteSize) { requestHugePages(size) }

@@ -44,7 +44,8 @@ func BuildCommit(directory, commit string) (string, error) {
 	if err := os.CopyFS(sourceDirectory, files); err != nil {
 		return "", err
 	}
-	return buildModule(sourceDirectory, directory, nil)
+	// Without -trimpath, the build cache would not serve the same commit in another directory.
+	return buildModule(sourceDirectory, directory, []string{"-trimpath"})
 }
 
 func buildModule(sourceDirectory, outputDirectory string, buildFlags []string) (string, error) {
