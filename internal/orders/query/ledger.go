@@ -1,6 +1,7 @@
 package query
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -42,7 +43,7 @@ func (r *Reader) ListLedgerEntries(request *jorvikv1.ListLedgerEntriesRequest, d
 }
 
 // checkEntriesAreIndexed reports whether every entry that matches filters has a row under the first of them. That is false
-// for an item or an account with an adjustment from directory formats 1 to 3. The result is the same at every snapshot.
+// for an item or an account with an adjustment from directory formats 1 to 3. The result never changes.
 func (r *Reader) checkEntriesAreIndexed(filters []schema.Subject, done func(isIndexed bool, err error)) {
 	if len(filters) != 1 || filters[0].Table == schema.TableOrder {
 		done(len(filters) > 0, nil)
@@ -55,10 +56,18 @@ func (r *Reader) checkEntriesAreIndexed(filters []schema.Subject, done func(isIn
 			done(true, adjusted.Err)
 			return
 		}
-		r.Coordinator.Scan(txn.ScanRequest{
-			SnapshotTS: adjusted.SnapshotTS, Limit: 1,
-			Start: subject.BuildEntryPrefix(schema.RankFirst), End: subject.BuildEntryPrefix(schema.RankLater),
-		}, func(first txn.ReadResult) { done(len(first.Rows) > 0, first.Err) })
+		// A read also finds the counter if its first adjustment has committed above the snapshot, so the scan takes a new one.
+		r.checkRangeHasRow(subject.BuildEntryPrefix(schema.RankFirst), subject.BuildEntryPrefix(schema.RankLater), done)
+	})
+}
+
+func (r *Reader) checkRangeHasRow(start, end []byte, done func(hasRow bool, err error)) {
+	r.Coordinator.Scan(txn.ScanRequest{Start: start, End: end, Limit: 1}, func(result txn.ReadResult) {
+		if len(result.Rows) == 0 && result.Resume != nil && bytes.Compare(result.Resume, end) < 0 {
+			r.checkRangeHasRow(result.Resume, end, done)
+			return
+		}
+		done(len(result.Rows) > 0, result.Err)
 	})
 }
 
