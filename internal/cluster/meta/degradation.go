@@ -10,7 +10,7 @@ func (s *Server) buildHealthReport() HealthReport {
 	degradation, isDegraded := view.FindDegradation(s.config.Network.LocalAddress())
 	report := HealthReport{
 		IsDegraded: isDegraded, IsInBackoff: isInBackoff, IsSilent: degradation.IsSilent,
-		CPUPercent: s.config.Monitor.GetCPUPercent(),
+		CPUPercent: s.config.Monitor.GetCPUPercent(), StolenCPUPercent: s.config.Monitor.GetStolenCPUPercent(),
 	}
 	for _, suspect := range s.config.Monitor.ListSuspects() {
 		report.Suspects = append(report.Suspects, suspect.Address)

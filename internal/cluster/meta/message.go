@@ -172,6 +172,8 @@ type HealthReport struct {
 	// IsSilent is health.Degradation.IsSilent.
 	IsSilent   bool              `json:",omitzero"`
 	CPUPercent health.CPUPercent `json:",omitzero"`
+	// StolenCPUPercent is health.StealMeter.GetPercent.
+	StolenCPUPercent health.CPUPercent `json:",omitzero"`
 	// Suspects are the servers whose direct paths from the node are late or silent.
 	Suspects []keyspace.Address `json:",omitzero"`
 }

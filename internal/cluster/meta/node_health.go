@@ -21,7 +21,8 @@ func (l *leader) describeNodes() []placement.Node {
 		node, s := record.ToPlacement(), l.getSession(record.Address)
 		node.Health, node.IsInBackoff, node.IsRateLimited = l.getHealth(record), l.isInBackoff(record.Address), now < s.nextBalancingAt
 		node.HasDiskFault, node.SilentPeers = s.report.HasDiskFault, slices.DeleteFunc(slices.Clone(s.report.SilentPeers), isRecent)
-		if node.CPUPercent = s.report.Health.CPUPercent; node.IsInBackoff {
+		node.CPUPercent, node.StolenCPUPercent = s.report.Health.CPUPercent, s.report.Health.StolenCPUPercent
+		if node.IsInBackoff {
 			node.IsDegraded, node.IsSilent = l.isDegraded(record.Address), l.isSilent(record.Address)
 		}
 		nodes[i] = node

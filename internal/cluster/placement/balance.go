@@ -65,8 +65,8 @@ func (p *planner) planMove(shard *shardState) {
 	p.beginMove(shard, (*nodeState).canBalance)
 }
 
-// planMetaSpread moves a voter of the metadata group out of a zone that has too many. Every order needs that
-// group, so it does not wait for a node that is degraded, or that takes part in other balancing.
+// planMetaSpread moves a voter of the metadata group out of a zone that has too many, or off a node that loses CPU. Every
+// order needs that group, so it does not wait for a node that is degraded, or that takes part in other balancing.
 func (p *planner) planMetaSpread(shard *shardState) {
 	if shard.ID == keyspace.MetaShardID && len(shard.voters) == shard.expectedVoterCount && len(shard.learners) == 0 &&
 		!slices.ContainsFunc(shard.voters, func(m member) bool { return !shard.canUse(m.node) }) {
@@ -94,15 +94,15 @@ func (p *planner) isUsefulTarget(shard *shardState, target *nodeState) bool {
 				return order > 0
 			}
 		}
-		return shard.ID != keyspace.MetaShardID && isImprovement(&source.node.replicas, &target.replicas, shard, replicaCountThreshold)
+		return p.isSteadierMetaVoter(shard, source.node, target) ||
+			shard.ID != keyspace.MetaShardID && isImprovement(&source.node.replicas, &target.replicas, shard, replicaCountThreshold)
 	})
 }
 
-// planTransfer hands leadership to a better voter. The metadata leader
-// stays, because a new one postpones garbage collection.
+// planTransfer hands leadership to a better voter.
 func (p *planner) planTransfer(shard *shardState) {
 	index := slices.IndexFunc(shard.voters, func(m member) bool { return m.Address == shard.Leader })
-	if shard.ID == keyspace.MetaShardID || index < 0 {
+	if shard.ID == keyspace.MetaShardID && !p.isGathering() || index < 0 {
 		return
 	}
 	needsSlowVoters := shard.needsSlowVoters()
@@ -118,7 +118,9 @@ func (p *planner) planTransfer(shard *shardState) {
 		return
 	}
 	chooseLeader := chooseSpreadLeader
-	if p.activeNodeCount >= minGatheringNodeCount && !needsSlowVoters {
+	if shard.ID == keyspace.MetaShardID {
+		chooseLeader = chooseOracleLeader
+	} else if p.isGathering() && !needsSlowVoters {
 		chooseLeader = p.chooseGatheredLeader
 	}
 	if target := chooseLeader(shard, shard.voters[index], candidates); target.Address != shard.Leader {

@@ -82,7 +82,9 @@ type Node struct {
 	// IsSilent marks a degraded node that does not answer most of its observers.
 	IsDegraded, IsSilent bool
 	CPUPercent           health.CPUPercent
-	HasDiskFault         bool
+	// StolenCPUPercent is the part of the machine's cores that its host has recently withheld.
+	StolenCPUPercent health.CPUPercent
+	HasDiskFault     bool
 	// SilentPeers share a shard with the node, and their heartbeats do not reach it.
 	SilentPeers []keyspace.Address
 	// StalledAt is when a new replica on the node last made no progress, or zero if that was not recently.

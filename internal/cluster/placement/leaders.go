@@ -11,6 +11,8 @@ import (
 // for each flush, and that limits a large cluster long before its leaders' CPU does (journal/gathered-leaders.md).
 const minGatheringNodeCount = 48
 
+func (p *planner) isGathering() bool { return p.activeNodeCount >= minGatheringNodeCount }
+
 // needsSlowVoters reports whether some voter is in backoff, and the others are overloaded without it.
 func (s *shardState) needsSlowVoters() bool {
 	var load health.LeaderLoad
@@ -49,7 +51,7 @@ func chooseSpreadLeader(shard *shardState, leader member, candidates []member) m
 }
 
 // chooseGatheredLeader returns the voter that leads the most other shards, up to what a copyset has on average.
-// Every order waits for the oracle, so its node is the last choice within that limit.
+// Within that limit it avoids the oracle's node, which every order waits for, and then one that loses clearly more CPU than another.
 func (p *planner) chooseGatheredLeader(_ *shardState, leader member, candidates []member) member {
 	limit := ReplicationFactor*len(p.shards)/p.activeNodeCount + 1
 	countOthers := func(m member) int {
@@ -58,12 +60,17 @@ func (p *planner) chooseGatheredLeader(_ *shardState, leader member, candidates 
 		}
 		return m.node.leaders.count
 	}
+	steadiest := slices.MinFunc(candidates, func(a, b member) int {
+		return cmp.Or(compareBools(a.node.isOracleLeader, b.node.isOracleLeader), compareStolenCPU(a.node, b.node))
+	}).node
 	return slices.MinFunc(append(candidates, leader), func(a, b member) int {
 		return cmp.Or(
 			cmp.Compare(max(countOthers(a), limit-1), max(countOthers(b), limit-1)),
 			compareBools(a.node.isOracleLeader, b.node.isOracleLeader),
+			compareBools(a.node.losesMoreCPUThan(steadiest), b.node.losesMoreCPUThan(steadiest)),
 			cmp.Compare(countOthers(b), countOthers(a)),
 			compareBools(a.node != leader.node, b.node != leader.node),
+			compareStolenCPU(a.node, b.node),
 			// The multiplication scatters the leading nodes over the zones.
 			cmp.Compare(uint64(a.NodeID)*0x9e3779b97f4a7c15, uint64(b.NodeID)*0x9e3779b97f4a7c15),
 		)

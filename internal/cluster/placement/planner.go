@@ -233,6 +233,7 @@ func (p *planner) chooseTarget(shard *shardState, members []member, isEligible f
 		if best == nil || cmp.Or(
 			cmp.Compare(node.StalledAt, best.StalledAt),
 			cmp.Compare(countInZone(members, node.Zone), countInZone(members, best.Zone)),
+			compareForMetaGroup(shard, node, best),
 			compareLoads(&node.replicas, &best.replicas, shard, 0),
 			cmp.Compare(countPeers(best), countPeers(node)),
 			cmp.Compare(node.replicas.count, best.replicas.count),
@@ -252,6 +253,7 @@ func chooseRemoval(shard *shardState, voters []member) member {
 			compareBools(a.node.Health == Down, b.node.Health == Down),
 			compareBools(a.node.HasDiskFault, b.node.HasDiskFault),
 			cmp.Compare(countInZone(voters, a.node.Zone), countInZone(voters, b.node.Zone)),
+			compareForMetaGroup(shard, a.node, b.node),
 			compareLoads(&a.node.replicas, &b.node.replicas, shard, 0),
 			cmp.Compare(a.node.replicas.count, b.node.replicas.count),
 			compareBools(a.Address != shard.Leader, b.Address != shard.Leader),

@@ -9,7 +9,7 @@ const (
 	overloadFactor = 1.25
 )
 
-// CPUPercent is the part of its cores that a process has used in the last three seconds.
+// CPUPercent is a part of a server's cores, such as what its process has used in the last three seconds.
 type CPUPercent uint8
 
 // IsBusy reports whether the process has no CPU for another leadership.

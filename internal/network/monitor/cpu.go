@@ -5,6 +5,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/jorvik-market/jorvik/internal/network/health"
 )
 
@@ -16,16 +18,42 @@ type CPUClock struct {
 	CoreCount int
 	// GetCPUTime returns the user and kernel time of all threads.
 	GetCPUTime func() time.Duration
+	// GetMachineTimes may be nil.
+	GetMachineTimes func() health.MachineCPUTimes
 }
 
 // NewProcessCPUClock returns the clock of this process. It keeps the present number of cores,
 // so that a later, lower limit counts as a loss of CPU.
 func NewProcessCPUClock() CPUClock {
-	return CPUClock{CoreCount: runtime.GOMAXPROCS(0), GetCPUTime: func() time.Duration {
+	return CPUClock{CoreCount: runtime.GOMAXPROCS(0), GetMachineTimes: readMachineTimes, GetCPUTime: func() time.Duration {
 		var usage syscall.Rusage
 		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for an invalid argument.
 		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 	}}
+}
+
+// readMachineTimes returns zeros on a system without /proc/stat.
+func readMachineTimes() health.MachineCPUTimes {
+	fileSystem, err := procfs.NewDefaultFS()
+	if err != nil {
+		return health.MachineCPUTimes{}
+	}
+	stat, _ := fileSystem.Stat()
+	cpu := stat.CPUTotal
+	total := cpu.User + cpu.Nice + cpu.System + cpu.Idle + cpu.Iowait + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
+	return health.MachineCPUTimes{Stolen: time.Duration(cpu.Steal * float64(time.Second)), Total: time.Duration(total * float64(time.Second))}
+}
+
+// GetStolenCPUPercent returns the part of the machine's cores that its host has recently withheld.
+func (m *Monitor) GetStolenCPUPercent() health.CPUPercent {
+	if m.server.CPUClock.GetMachineTimes == nil {
+		return 0
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	percent := m.stealMeter.GetPercent(m.config.Runtime.Now(), m.server.CPUClock.GetMachineTimes)
+	stolenCPURatio.Set(float64(percent) / 100)
+	return percent
 }
 
 func (c CPUClock) read() time.Duration {

@@ -24,6 +24,9 @@ var (
 	cpuStallSeconds = metrics.Server.NewGauge(prometheus.GaugeOpts{
 		Name: "jorvik_cpu_stall_seconds", Help: "Recurring longest wait for a CPU that this server's own work does not explain.",
 	})
+	stolenCPURatio = metrics.Server.NewGauge(prometheus.GaugeOpts{
+		Name: "jorvik_stolen_cpu_ratio", Help: "Part of the machine's cores that its host has recently withheld. A large cluster leads where it is low.",
+	})
 	forwardedMessages = metrics.Server.NewCounter(prometheus.CounterOpts{
 		Name: "jorvik_relayed_messages_total", Help: "Messages passed on between two processes whose own link is slow or broken.",
 	})

@@ -82,6 +82,7 @@ type Monitor struct {
 	disconnectCallbacks []func(keyspace.Address)
 	// cpuMeter is nil unless the server samples its CPU, which it does until cpuSamplingUntil.
 	cpuMeter         *health.CPUMeter
+	stealMeter       health.StealMeter
 	cpuSamplingUntil time.Duration
 
 	// servers lists those of the routes at routeVersion. The loop owns both.
