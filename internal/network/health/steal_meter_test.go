@@ -11,9 +11,9 @@ func TestStealMeterFollowsTheLastSeconds(t *testing.T) {
 	const coreCount, step = 4, 250 * time.Millisecond
 	var meter StealMeter
 	now, readCount, times := time.Duration(0), 0, MachineCPUTimes{Stolen: time.Hour, Total: 2 * time.Hour}
-	runMachine := func(duration, stolenPercent time.Duration) (percent CPUPercent) {
+	runMachine := func(duration time.Duration, stolenPercent int) (percent CPUPercent) {
 		for range duration / step {
-			now, times.Total, times.Stolen = now+step, times.Total+coreCount*step, times.Stolen+coreCount*step*stolenPercent/100
+			now, times.Total, times.Stolen = now+step, times.Total+coreCount*step, times.Stolen+time.Duration(stolenPercent)*coreCount*step/100
 			percent = meter.GetPercent(now, func() MachineCPUTimes { readCount++; return times })
 		}
 		return percent
