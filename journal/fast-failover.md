@@ -42,7 +42,7 @@ No run refused an order or gave a wrong answer.
 The simulation, whose CPUs and disks have no queue, takes 280 to 340 ms for a pause. So the limits are met where the cluster has capacity to spare, and missed on this machine's shared
 disk. We attribute the rest to the backlog and its retries, but did not trace it. Full nodes and separate machines were not measured.
 
-## Two limits that remain
+## Two limits
 
 **A shard that loses its majority in mid-commit keeps other shards' keys locked.** No rule can release them safely while one shard's log decides an attempt.
 
@@ -57,13 +57,7 @@ back the answer in 1. To serve a fresh read or sell the locked units is to choos
 The proof needs only that P alone may decide and report T. To remove that, every decision and every lookup would have to reach a quorum of T's shards first, which is consensus among
 shards. It costs each classic commit and lookup a round, and P's keys would still wait. [The bug's report](bugs/bug-order-shard-outage-locks-other-shards.md) has a modelled rule for fast orders alone.
 
-**A zone's failure during a move** is open. It can be fixed, but not by single-voter changes ([the bug's report](bugs/bug-zone-outage-during-move.md)). To move C to D in one zone, the joint configuration
-of {A, B, C} and {A, B, D} has the quorums of four voters plus {A, B}, so any zone may fail. That needs:
-
-- a descriptor that marks the incoming and the outgoing voter, in its stored, directory and API forms;
-- `Descriptor.HasQuorum` as both majorities, and a review of its callers in `recovery`, since a commit may then rest on two disks of four;
-- a demotion that first leaves the joint configuration, because Raft allows no other change in it;
-- those states in `test/recoverymodel`, before any code.
+**A zone's failure during a move** has since been closed ([joint-moves.md](joint-moves.md)).
 
 ## Changed tests
 

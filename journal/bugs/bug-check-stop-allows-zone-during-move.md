@@ -13,6 +13,6 @@ servers are exactly half of a group's four or more voters, until the move has re
 **Rejected.** Removing before promoting, which leaves two voters instead, so that either other zone's loss stops the shard.
 
 **Cost.** SIGTERM takes 400 ms longer during a move, and up to the drain's 5 s. A zone's power loss between a promotion and the removal, 50 to 100 ms per move,
-still stops that shard until the zone returns. Only an atomic exchange of two voters would close that: see [the open bug](bug-zone-outage-during-move.md).
+still stopped that shard until the zone returned. A joint configuration has since closed that: see [that bug](bug-zone-outage-during-move.md).
 
 **Test.** `TestListStopObstacles` in `internal/meta`; `TestDrainOfHalfTheVotersAwaitsTheEndOfTheMove` and `TestChangesDoNotRelyOnAnUnusableNode` in `internal/replica`.

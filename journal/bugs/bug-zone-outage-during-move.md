@@ -1,4 +1,4 @@
-# A zone's outage during a move stops the moving shard (open)
+# A zone's outage during a move stops the moving shard
 
 **Found by** an independent check of the operator's commands, on real processes.
 
@@ -7,10 +7,6 @@ until the zone returned or was declared lost. In one of three runs that was the 
 
 **Cause.** A move promotes its learner, and removes the former voter 50 to 100 ms later.
 
-**No fix** exists while an entry changes one voter.
+**Fix.** A move passes through Raft's joint configuration ([the decision](../joint-moves.md)).
 
-- A move then passes through four voters or two. With three zones, some zone has half of either. Two are worse, because both of their zones are needed.
-- The two remaining voters of four have every commit, but the other two may be running too. No membership is forced beside a silent member without an operator.
-- A Raft joint configuration would close the gap. It was not tried: rejoining, muting, forced memberships and their model all assume one change per entry.
-
-**Test.** `TestKnownBugZoneOutageDuringAMoveStopsItsShard` in `internal/node`. It also requires every row once the zone has returned, or has been declared lost.
+**Test.** `TestZoneOutageDuringAMoveStopsNoShard` in `internal/serving/node`.

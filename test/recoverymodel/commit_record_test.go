@@ -71,7 +71,7 @@ func (m *model) isRecordedInTime(g *group, leader *replica) bool {
 		}
 	}
 	isInProgress := func(r run) bool { return r.phase != phaseIdle }
-	return isQuorum(holders, m.get(leader.applied).voters) && !slices.ContainsFunc(m.runs[:], isInProgress) &&
+	return m.get(leader.applied).isQuorum(holders) && !slices.ContainsFunc(m.runs[:], isInProgress) &&
 		m.violated&propertyR1 == 0
 }
 

@@ -98,6 +98,8 @@ var weakenedCases = []weakenedCase{
 	{"ignores_recorded_term", ignoresRecordedTerm, recordedOldDisks, propertyRecordedCommit},
 	{"plans_without_record", plansWithoutRecord, recordedDeclaration, propertyRecordedCommit},
 	{"ignores_record_of_child", ignoresRecordOfChild, recordedChild, propertyRecordedCommit},
+
+	{"replaces_in_one_entry", replacesInOneEntry, moveElections, propertyR1},
 }
 
 func (c weakenedCase) loadTrace(t *testing.T) string {

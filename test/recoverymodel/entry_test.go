@@ -14,10 +14,10 @@ const maxServerCount = 5
 // serverSet has one bit per server. A server has a fixed address, and at most one replica per group.
 type serverSet uint8
 
-func makeSet(server int) serverSet           { return 1 << server }
-func (set serverSet) has(server int) bool    { return set&makeSet(server) != 0 }
-func (set serverSet) count() int             { return bits.OnesCount8(uint8(set)) }
-func isQuorum(actual, voters serverSet) bool { return 2*(actual&voters).count() > voters.count() }
+func makeSet(server int) serverSet             { return 1 << server }
+func (set serverSet) has(server int) bool      { return set&makeSet(server) != 0 }
+func (set serverSet) count() int               { return bits.OnesCount8(uint8(set)) }
+func isMajority(actual, voters serverSet) bool { return 2*(actual&voters).count() > voters.count() }
 
 func (set serverSet) all() iter.Seq[int] {
 	return func(yield func(int) bool) {
@@ -55,12 +55,19 @@ var (
 type configuration struct {
 	replicaIDs, identities [maxServerCount]uint8
 	voters, learners       serverSet
-	epoch, nextReplicaID   uint8
-	isSplit                bool
-	namedProcess           recovery.ProcessID
+	// incoming and outgoing each hold one voter during a replacement, and are empty otherwise.
+	incoming, outgoing   serverSet
+	epoch, nextReplicaID uint8
+	isSplit              bool
+	namedProcess         recovery.ProcessID
 }
 
 func (c *configuration) getMembers() serverSet { return c.voters | c.learners }
+
+// isQuorum is Raft's rule for a joint configuration. Outside one, both halves are equal.
+func (c *configuration) isQuorum(actual serverSet) bool {
+	return isMajority(actual, c.voters&^c.incoming) && isMajority(actual, c.voters&^c.outgoing)
+}
 
 // entryID indexes an entryTable. The entries of a group form a tree, so an ID also
 // denotes the log that ends with it. Zero is the empty log.
@@ -157,6 +164,11 @@ func (t *entryTable) encodeMembership(key entryKey) recovery.Membership {
 			ID: keyspace.ReplicaID(key.replicaIDs[i]), NodeID: keyspace.NodeID(makeID(i, key.identities[i])),
 			Address: getAddress(i), IsLearner: key.learners.has(i),
 		})
+		if key.incoming.has(i) {
+			descriptor.Replacement.IncomingID = keyspace.ReplicaID(key.replicaIDs[i])
+		} else if key.outgoing.has(i) {
+			descriptor.Replacement.OutgoingID = keyspace.ReplicaID(key.replicaIDs[i])
+		}
 	}
 	return recovery.Membership{Descriptor: descriptor, Entry: key.id, NamedProcess: key.namedProcess}
 }

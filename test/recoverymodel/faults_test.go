@@ -170,7 +170,7 @@ func (m *model) isDecommissioned(i int) bool {
 func (m *model) joinCluster(i, leader int) bool {
 	g, disk := &m.groups[parentGroup], &m.servers[i].disk
 	if l := &g.replicas[leader]; m.includes(withMetadataGroup) {
-		if l.role != roleLeader || m.get(l.commit).id.Term != uint64(l.disk.term) || !isQuorum(m.findAcceptors(g, leader), m.get(l.applied).voters) {
+		if l.role != roleLeader || m.get(l.commit).id.Term != uint64(l.disk.term) || !m.get(l.applied).isQuorum(m.findAcceptors(g, leader)) {
 			return false
 		}
 		disk.metadataEpoch = m.get(l.applied).epoch

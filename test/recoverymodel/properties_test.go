@@ -180,7 +180,7 @@ func (m *model) checkLeader(g *group, leader int) (violated property) {
 			violated |= propertyNoPanic
 		}
 	}
-	if !isQuorum(acceptors, m.get(l.applied).voters) {
+	if !m.get(l.applied).isQuorum(acceptors) {
 		return violated
 	}
 	if !m.hasEntry(l.last, g.acknowledged) {

@@ -83,7 +83,7 @@ func (m *model) grantVote(g *group, i, candidate int) bool {
 }
 
 func (m *model) countVote(candidate *replica, voter int) {
-	if candidate.votes |= makeSet(voter); isQuorum(candidate.votes, m.get(candidate.commit).voters) {
+	if candidate.votes |= makeSet(voter); m.get(candidate.commit).isQuorum(candidate.votes) {
 		candidate.role, candidate.votes, candidate.applied = roleLeader, 0, m.get(candidate.commit).membership
 	}
 }
@@ -121,15 +121,24 @@ func (m *model) proposeOrder(g *group, i int) bool {
 	return m.proposeEntry(g, i, m.get(g.replicas[i].last).configuration)
 }
 
-// proposeChange makes one step of placement, or the leader's own demotion of a silent voter.
+func (m *model) mayProposeChange(g *group, i int) bool {
+	r := &g.replicas[i]
+	return r.role == roleLeader && m.get(r.commit).id.Term == uint64(r.disk.term) && m.get(r.last).membership == r.applied &&
+		!m.hasUnappliedSplit(r) && !m.awaitsChild(g, i)
+}
+
+// proposeChange makes one step of placement, the leader's own demotion of a silent voter, or its removal of an outgoing one.
 func (m *model) proposeChange(g *group, i, target int, change feature) bool {
 	r, member := &g.replicas[i], makeSet(target)
-	if r.role != roleLeader || m.get(r.commit).id.Term != uint64(r.disk.term) || m.get(r.last).membership != r.applied || m.hasUnappliedSplit(r) || m.awaitsChild(g, i) {
+	if !m.mayProposeChange(g, i) {
 		return false
 	}
 	current := m.get(r.applied)
 	next := current.configuration
+	next.incoming, next.outgoing = 0, 0
 	switch next.epoch++; {
+	case current.outgoing != 0 && (change != withRemoval || member != current.outgoing):
+		return false
 	case change == withSplit && !next.isSplit:
 		next.isSplit = true
 	case change == withAddition && !next.getMembers().has(target) && m.servers[target].disk.hasJoined:
@@ -268,9 +277,8 @@ func (m *model) commitEntry(g *group, i int, id entryID) bool {
 	if r.role != roleLeader || id <= r.commit || m.get(id).id.Term != uint64(r.disk.term) {
 		return false
 	}
-	voters := m.get(r.applied).voters
-	holders := m.findHolders(g, i, id) & voters
-	if !isQuorum(holders, voters) {
+	holders := m.findHolders(g, i, id) & m.get(r.applied).voters
+	if !m.get(r.applied).isQuorum(holders) {
 		return false
 	}
 	m.recordCommit(g, i, id, holders)

@@ -37,6 +37,7 @@ func (m *model) findUnreachable() (violated property) {
 	for dead := range m.serverCount {
 		check(propertyAutomatic, func() bool { return !m.isSettled(dead) || m.commitAll(m.getServers()&^makeSet(dead), nil) })
 		check(propertyAutomatic, func() bool { return !m.isSettled(dead) || m.commitAfterAbandonedCommand(dead) })
+		check(propertyAutomatic, func() bool { return m.survivesZoneOutage(dead) })
 		check(propertyTarget, func() bool { return m.checkTarget(dead) })
 	}
 	for running := range m.getServers() + 1 {
@@ -178,6 +179,7 @@ func (m *model) checkTarget(dead int) bool {
 }
 
 func (m *model) demoteSilentVoters(g *group, running serverSet) {
+	m.completeReplacement(g, running)
 	for leader := range running.all() {
 		for silent := range (m.getServers() &^ running).all() {
 			if m.proposeChange(g, leader, silent, withDemotion) {
@@ -190,6 +192,7 @@ func (m *model) demoteSilentVoters(g *group, running serverSet) {
 // removeCorruptMembers is placement's first step of a rebuild. It ends a parent's wait for a corrupt replica of its child.
 func (m *model) removeCorruptMembers() {
 	for _, g := range slices.Backward(m.getGroups()) {
+		m.completeReplacement(g, m.getServers())
 		for leader := range m.serverCount {
 			for i := range m.serverCount {
 				if (g.replicas[i].disk.isDamaged || g.replicas[i].disk.isRetired) && m.proposeChange(g, leader, i, withRemoval) {
@@ -258,13 +261,18 @@ func (m *model) exchangeMessages(running serverSet) {
 
 // commitAgain reports whether some running server can win an election and commit.
 func (m *model) commitAgain(g *group, running serverSet) bool {
+	return m.commitUnderCandidate(g, running, running)
+}
+
+// commitUnderCandidate is commitAgain with one of candidates as the leader.
+func (m *model) commitUnderCandidate(g *group, running, candidates serverSet) bool {
 	for i := range running.all() {
 		m.applyMembership(g, i)
 		m.becomeFollower(&g.replicas[i], 0)
 	}
 	m.exchangeMessages(running)
 	start := m.state
-	for leader := range running.all() {
+	for leader := range candidates.all() {
 		if !m.campaign(g, leader, findHighestTerm(g)+1) {
 			continue
 		}

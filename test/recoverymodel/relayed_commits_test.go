@@ -114,7 +114,7 @@ func (m *model) findLaggingVoterWithLateCommit(g *group, running serverSet) serv
 				holders |= makeSet(j)
 			}
 		}
-		if isQuorum(holders, m.get(commit.parent).voters) {
+		if m.get(commit.parent).isQuorum(holders) {
 			return makeSet(i)
 		}
 	}

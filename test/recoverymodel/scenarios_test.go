@@ -1,7 +1,7 @@
 package recoverymodel
 
 // feature is a set of behaviors that a scenario may leave out, to stay small.
-type feature uint32
+type feature uint64
 
 const (
 	withUnsyncedWrites feature = 1 << iota
@@ -16,6 +16,8 @@ const (
 	withAddition
 	withRemoval
 	withSplit
+	// withReplacement needs withRemoval, which ends a replacement.
+	withReplacement
 
 	withOperator
 	// withSlowSurveys makes each response to the second survey a step. In a walk, so is each response to the first.

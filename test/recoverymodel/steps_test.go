@@ -114,6 +114,8 @@ func (s step) String() string {
 		stepRunCopy:         "all restart, " + actor + " on a copy that has " + [...]string{"run", "removed " + peer, "replaced " + peer, "added " + peer}[s.argument%4],
 	}[s.kind]
 	switch {
+	case s.kind == stepChange && s.getReplacedVoter() != 0:
+		text = actor + " proposes that " + peer + " replaces " + s.getReplacedVoter().String()
 	case s.kind == stepChange && changeKinds[s.argument] == withSplit:
 		return actor + " proposes the split"
 	case s.kind == stepDamage && damageKind(s.argument) == damageLosesLogEnd:
@@ -229,6 +231,7 @@ func (l *stepList) addLeaderSteps(g *group) {
 		if j == i {
 			continue
 		}
+		l.addReplacements(g, j)
 		// An append that the member already has matters only if it can commit, or is a heartbeat.
 		common := l.findCommonPrefix(r.last, g.replicas[j].last)
 		for id := r.last; id != 0 && id >= max(common, r.matches[j]); id = l.get(id).parent {
@@ -341,6 +344,9 @@ func (m *model) executeStep(next step) bool {
 	case stepPropose:
 		return m.proposeOrder(g, i)
 	case stepChange:
+		if replaced := next.getReplacedVoter(); replaced != 0 {
+			return m.proposeReplacement(g, i, j, replaced)
+		}
 		return m.proposeChange(g, i, j, changeKinds[next.argument])
 	case stepSync:
 		m.syncDisk(r)

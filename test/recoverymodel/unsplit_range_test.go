@@ -43,7 +43,7 @@ func (m *model) canRewriteEntry(g *group, known entryID) bool {
 			}
 		}
 	}
-	return entry.isForced && hasPredecessor && !isQuorum(doubtful, entry.voters)
+	return entry.isForced && hasPredecessor && !entry.isQuorum(doubtful)
 }
 
 // findRewrittenEntry returns the earlier recovery's entry that plan writes again, or zero.

@@ -101,6 +101,9 @@ const (
 	plansWithoutRecord
 	ignoresRecordOfChild
 
+	// S41.
+	replacesInOneEntry
+
 	weakeningCount
 )
 

@@ -50,7 +50,7 @@ func (f *injector) requestSplit(leader leadership, position keyspace.Position, o
 }
 
 // moveReplica adds a voter to some shards, and gives it the leadership so that the
-// checker sees its data. The planner then removes a surplus voter.
+// checker sees its data. At an odd epoch it replaces a voter. Otherwise the planner removes a surplus one.
 func (f *injector) moveReplica() {
 	target := drawElement(f.Random(), f.servers...)
 	if target.Process() == nil {
@@ -59,7 +59,8 @@ func (f *injector) moveReplica() {
 	for _, leader := range f.findLeaders() {
 		if f.DrawBool(0.5) {
 			f.logFault("move", "shard", leader.Descriptor.ID, "to", target.Address())
-			f.applyChanges(leader, target, replica.AddLearner, replica.Promote, replica.TransferLeadership)
+			promotion := []replica.ChangeKind{replica.Promote, replica.Replace}[leader.Descriptor.Epoch%2]
+			f.applyChanges(leader, target, replica.AddLearner, promotion, replica.TransferLeadership)
 		}
 	}
 	f.workload.startBurst()
@@ -71,6 +72,9 @@ func (f *injector) applyChanges(leader leadership, target *server, kinds ...repl
 		return
 	}
 	change := replica.Change{Kind: kinds[0], NodeID: target.node.ID(), Address: target.Address()}
+	if followers := leader.Descriptor.ListVotersExcept(leader.ReplicaID); change.Kind == replica.Replace && len(followers) > 0 {
+		change.ReplacedNodeID = followers[0].NodeID
+	}
 	leader.requestChange(change, func(descriptor keyspace.Descriptor) {
 		leader.Descriptor = descriptor
 		f.runWhileActive(f.DrawDuration(0, 40*time.Millisecond), func() { f.applyChanges(leader, target, kinds[1:]...) })

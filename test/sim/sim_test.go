@@ -45,7 +45,7 @@ var requiredPaths = []string{
 	"rejoin_old_disk", "recovery_membership_forced", "rejoin_newer_membership",
 	"replica_split", "replica_snapshot_installed", "replica_removed", "raftlog_write_retry",
 	"raftlog_disk_read", "raftlog_replay_cache_read",
-	"replica_voter_added", "sim_split_with_locks", "sim_checkpoint_opened_with_locks", "sim_garbage_cell_filtered", "storage_garbage_merge",
+	"replica_voter_added", "replica_voter_replaced", "sim_split_with_locks", "sim_checkpoint_opened_with_locks", "sim_garbage_cell_filtered", "storage_garbage_merge",
 	"sim_order_committed", "sim_order_rejected", "sim_order_aborted", "sim_order_unknown",
 	"sim_refund_committed", "refund_conflict", "availability_conflict", "gate_closed", "gate_needed_push", "prewrite_behind_waiting_gate",
 	"order_copy_lookup", "order_copy_submitted", "order_copy_refused",

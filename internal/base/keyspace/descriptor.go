@@ -37,7 +37,17 @@ type Descriptor struct {
 	Epoch         uint64
 	Replicas      []Replica
 	NextReplicaID ReplicaID
+	// Replacement is zero unless the group is in a joint configuration.
+	Replacement Replacement `json:",omitzero"`
 }
+
+// Replacement names two voters, of which one is taking the other's place. They share one vote, which needs both (S41).
+type Replacement struct {
+	IncomingID, OutgoingID ReplicaID
+}
+
+// IsInProgress reports whether r names any voters.
+func (r Replacement) IsInProgress() bool { return r != Replacement{} }
 
 // Route is a directory entry: a descriptor and its last reported leader.
 type Route struct {
@@ -79,10 +89,24 @@ func (d Descriptor) ListVoters() []Replica {
 	return slices.DeleteFunc(slices.Clone(d.Replicas), func(member Replica) bool { return member.IsLearner })
 }
 
-// HasQuorum reports whether a majority of the voters satisfy isCounted.
+// HasQuorum reports whether a majority of the voters satisfy isCounted. During a replacement that must
+// hold both without the incoming voter and without the outgoing one.
 func (d Descriptor) HasQuorum(isCounted func(Replica) bool) bool {
+	if r := d.Replacement; r.IsInProgress() {
+		return hasMajority(d.ListVotersExcept(r.IncomingID), isCounted) && hasMajority(d.ListVotersExcept(r.OutgoingID), isCounted)
+	}
+	return hasMajority(d.Replicas, isCounted)
+}
+
+// ListVotersExcept returns the voters other than replica id.
+func (d Descriptor) ListVotersExcept(id ReplicaID) []Replica {
+	return slices.DeleteFunc(d.ListVoters(), func(voter Replica) bool { return voter.ID == id })
+}
+
+// hasMajority reports whether a majority of the voters among members satisfy isCounted.
+func hasMajority(members []Replica, isCounted func(Replica) bool) bool {
 	margin := 0
-	for _, member := range d.Replicas {
+	for _, member := range members {
 		switch {
 		case member.IsLearner:
 		case isCounted(member):

@@ -50,7 +50,7 @@ func (p *planner) hasShardBetween(start, end keyspace.Position) bool {
 }
 
 // planMove adds a learner where it would replace a voter with advantage.
-// planRepair then promotes it and removes that voter.
+// planRepair then makes that replacement.
 func (p *planner) planMove(shard *shardState) {
 	if len(shard.voters) != shard.expectedVoterCount || len(shard.learners) > 0 || !shard.canBalance() {
 		return

@@ -128,6 +128,7 @@ type Step struct {
 var stepNames = map[replica.ChangeKind]string{
 	replica.AddLearner: "add_learner", replica.Promote: "promote", replica.Demote: "demote",
 	replica.Remove: "remove", replica.TransferLeadership: "transfer_leadership", replica.Split: "split",
+	replica.Replace: "replace",
 }
 
 // GetStepName returns the name of kind in logs and metrics.

@@ -146,6 +146,10 @@ func (c *Cluster) applyStep(step Step) {
 		shard.NextReplicaID++
 	case replica.Promote, replica.Demote:
 		shard.Replicas[index].IsLearner = step.Kind == replica.Demote
+	case replica.Replace:
+		shard.Replicas[index].IsLearner = false
+		replaced, _ := shard.FindMemberOnNode(step.ReplacedNodeID)
+		c.applyStep(Step{Change: replica.Change{Kind: replica.Remove, ShardID: shard.ID, NodeID: replaced.NodeID, Address: replaced.Address}})
 	case replica.Remove:
 		shard.Replicas = slices.Delete(shard.Replicas, index, index+1)
 		if shard.Leader == step.Address {

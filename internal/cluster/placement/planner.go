@@ -148,7 +148,8 @@ func newPlanner(cluster Cluster) *planner {
 func (p *planner) addShard(shard Shard, nodesByAddress map[keyspace.Address]*nodeState) {
 	state := &shardState{Shard: shard, expectedVoterCount: GetVoterCount(shard.ID, p.activeNodeCount)}
 	p.shards = append(p.shards, state)
-	isMoving := shard.IsChanging
+	state.IsChanging = shard.IsChanging || shard.Replacement.IsInProgress() // Its leader completes a replacement.
+	isMoving := state.IsChanging
 	for _, r := range shard.Replicas {
 		m := member{Replica: r, node: nodesByAddress[r.Address], isLagging: slices.Contains(shard.Lagging, r.ID)}
 		isUnregistered := (m.node == nil || m.node.ID != r.NodeID && m.node.Health < Live) && !slices.Contains(shard.Lost, r.ID)

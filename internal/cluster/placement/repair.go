@@ -80,11 +80,22 @@ func (p *planner) planLearners(shard *shardState, canReplace bool) (mustWait boo
 			p.addStep(shard, replica.Remove, learner.NodeID, learner.Address)
 			return true
 		case learner.node.Health >= Live && !learner.isLagging:
-			p.addStep(shard, replica.Promote, learner.NodeID, learner.Address)
+			p.planPromotion(shard, learner)
 			return true
 		case !hasFailed:
 			mustWait = true
 		}
 	}
 	return mustWait
+}
+
+// planPromotion makes learner a voter. If the shard has all its voters, learner replaces one, or is removed if it contributes least.
+func (p *planner) planPromotion(shard *shardState, learner member) {
+	if len(shard.voters) < shard.expectedVoterCount {
+		p.addStep(shard, replica.Promote, learner.NodeID, learner.Address)
+	} else if removed := chooseRemoval(shard, append(slices.Clip(shard.voters), learner)); removed.ID == learner.ID {
+		p.addStep(shard, replica.Remove, learner.NodeID, learner.Address)
+	} else {
+		p.addStep(shard, replica.Replace, learner.NodeID, learner.Address).ReplacedNodeID = removed.NodeID
+	}
 }

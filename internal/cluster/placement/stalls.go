@@ -60,7 +60,7 @@ func (d *StallDetector) getShard(id keyspace.ShardID) *shardProgress {
 // RecordStep reports whether step is the first repetition that counts as a stall.
 func (d *StallDetector) RecordStep(now, interval time.Duration, step replica.Change) (isNewStall bool) {
 	shard := d.getShard(step.ShardID)
-	if step.Kind == replica.Promote {
+	if step.Kind == replica.Promote || step.Kind == replica.Replace {
 		shard.stallCount = 0
 	}
 	if step.Kind == replica.TransferLeadership {

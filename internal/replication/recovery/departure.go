@@ -28,6 +28,12 @@ func CheckDeparture(next keyspace.Descriptor, hasEveryCommit func(keyspace.Repli
 	}
 }
 
+// AllowsReplacement reports whether a voter of current may be replaced (S41). With only two voters, the
+// removal of the outgoing one would need its acknowledgement, which IsSendSuppressed prevents.
+func AllowsReplacement(current keyspace.Descriptor) bool {
+	return len(current.ListVoters()) > minVoterCount && !current.Replacement.IsInProgress()
+}
+
 // IsSendSuppressed reports whether a leader or candidate sends member id no Raft message
 // (S26). applied is the descriptor that its quorums use, and logged the newest in
 // its log. Raft counts a leaving voter until the change applies, so without this a

@@ -84,7 +84,7 @@ func (r *replica) applyCommand(entry *raftpb.Entry) bool {
 	return r.node != nil
 }
 
-func (r *replica) applyMemberChange(next membership, confChange *raftpb.ConfChange) {
+func (r *replica) applyMemberChange(next membership, confChange *raftpb.ConfChangeV2) {
 	former := r.appliedMembership.Descriptor
 	r.appliedMembership = next
 	r.node.ApplyConfChange(confChange)
@@ -95,11 +95,14 @@ func (r *replica) applyMemberChange(next membership, confChange *raftpb.ConfChan
 		return
 	}
 	r.logger.Info("membership changed", "epoch", next.Epoch, "members", next.Replicas)
-	if confChange.GetType() == raftpb.ConfChangeAddNode {
+	changedID := former.Replacement.OutgoingID
+	if len(confChange.Changes) > 0 {
+		changedID = keyspace.ReplicaID(confChange.Changes[0].GetNodeId())
+	}
+	if next.HasVoter(changedID) {
 		pathVoterAdded.Record()
 	}
 	r.updateFollowerList()
-	changedID := keyspace.ReplicaID(confChange.GetNodeId())
 	for _, descriptor := range []keyspace.Descriptor{next.Descriptor, former} {
 		if member, isFound := descriptor.FindMember(changedID); isFound && changedID != r.id {
 			r.sendMembership(member)

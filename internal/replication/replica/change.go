@@ -9,7 +9,7 @@ import (
 // ChangeKind selects what a Change does.
 type ChangeKind uint8
 
-// The kinds of change. To move a replica: AddLearner, Promote, then Remove. To
+// The kinds of change. To move a replica: AddLearner, then Replace. To
 // rebuild a lost one: Remove, AddLearner, then Promote.
 const (
 	// AddLearner adds a learner on NodeID at Address. That node must be running,
@@ -26,6 +26,9 @@ const (
 	// Split moves the positions from SplitPosition on to the new shard ChildID,
 	// which has the same members.
 	Split
+	// Replace promotes the learner on NodeID in place of the voter on ReplacedNodeID (S41). The descriptor
+	// that it returns lists both as voters. The leader then removes the replaced one by itself.
+	Replace
 )
 
 // Change is one step of placement. It takes effect only at Epoch, so repeating
@@ -38,6 +41,8 @@ type Change struct {
 	NodeID  keyspace.NodeID
 	Address keyspace.Address
 
+	ReplacedNodeID keyspace.NodeID
+
 	SplitPosition keyspace.Position
 	ChildID       keyspace.ShardID
 }
@@ -45,7 +50,7 @@ type Change struct {
 // The errors of ApplyChange. After ErrNotLeader or ErrTimeout the change may
 // still take effect.
 var (
-	// ErrNotLeader also answers a request to demote or remove the leader, which
+	// ErrNotLeader also answers a request to demote, remove or replace the leader, which
 	// first transfers its leadership: repeat the request on the next leader.
 	ErrNotLeader = errors.New("this node does not lead the shard")
 	// ErrStaleEpoch reports that the descriptor has changed, possibly by this change.

@@ -95,7 +95,12 @@ func (r *replica) observeTransfer() {
 
 // executeChange takes the next step of c, or returns nil to be called again.
 func (r *replica) executeChange(c *pendingChange) error {
+	if r.appliedMembership.Replacement.IsInProgress() && c.Kind != TransferLeadership && c.Change != r.getReplacementExit() {
+		return fmt.Errorf("%w: shard %d is replacing a voter", ErrChangeInProgress, r.shard)
+	}
 	switch c.Kind {
+	case Replace:
+		return r.proposeReplacement(c)
 	case AddLearner:
 		return r.proposeLearner(c)
 	case Split:
@@ -161,7 +166,7 @@ func (r *replica) proposeLearner(c *pendingChange) error {
 	}
 	next.Replicas, next.NextReplicaID, next.NamedProcess = append(next.Replicas, learner), learner.ID+1, status.Process
 	c.stage = stageProposed
-	return r.proposeCommand(command{kind: commandChangeMembers, membership: next}, raftpb.ConfChangeAddLearnerNode, learner.ID)
+	return r.proposeSingleChange(command{kind: commandChangeMembers, membership: next}, raftpb.ConfChangeAddLearnerNode, learner.ID)
 }
 
 func (r *replica) proposeMemberChange(c *pendingChange, f *follower) error {
@@ -176,22 +181,15 @@ func (r *replica) proposeMemberChange(c *pendingChange, f *follower) error {
 	default:
 		next.Replicas = slices.Delete(next.Replicas, index, index+1)
 	}
-	isCurrent := func(f *follower) bool { return r.isCaughtUp(f) && r.host.peers.GetStatus(f.Replica).IsLive }
-	if c.Kind == Promote && (!isCurrent(f) || r.isDamaged(f) || !r.getMemberCondition(f.Replica).CanLead()) ||
-		!r.hasFollowerQuorum(next.Descriptor, isCurrent) {
+	next.Replacement = keyspace.Replacement{}
+	if c.Kind == Promote && !r.isPromotable(f) || !r.hasFollowerQuorum(next.Descriptor, r.isCurrent) {
 		return fmt.Errorf("%w: shard %d, node %d", ErrNotCaughtUp, r.shard, c.NodeID)
 	}
+	// The outgoing voter has passed checkRemainingVoters when its replacement began, and no other change may precede its removal.
+	endsReplacement := r.appliedMembership.Replacement.IsInProgress()
 	if c.Kind != Promote && !f.IsLearner {
-		// A voter that may return is worth more than one whose disk may accept no entry. A server
-		// that is shutting down gains by a demotion, since it restarts without that voter (S15).
-		isReliable := func(member keyspace.Replica) bool {
-			condition := r.getMemberCondition(member)
-			return (member.ID == r.id || isCurrent(r.findFollower(member.ID))) && !condition.HasDiskFault && (!condition.IsDraining || c.Kind == Demote)
-		}
-		isFaulty := func(member keyspace.Replica) bool { return !r.getMemberCondition(member).CanLead() }
-		prefersFaultyVoter := c.Kind == Remove && isReliable(f.Replica) && slices.ContainsFunc(next.ListVoters(), isFaulty)
-		if !r.isLost(f.Replica) && (prefersFaultyVoter || !next.HasQuorum(isReliable)) {
-			return fmt.Errorf("%w: without node %d, shard %d would depend on a node that has a disk fault or is shutting down", ErrNotCaughtUp, c.NodeID, r.shard)
+		if err := r.checkRemainingVoters(next.Descriptor, f, c.Kind); err != nil && !endsReplacement {
+			return err
 		}
 		switch err := recovery.CheckDeparture(next.Descriptor, r.hasEveryCommit); {
 		case errors.Is(err, recovery.ErrVotersLag):
@@ -201,7 +199,35 @@ func (r *replica) proposeMemberChange(c *pendingChange, f *follower) error {
 		}
 	}
 	c.stage = stageProposed
-	return r.proposeCommand(command{kind: commandChangeMembers, membership: next}, changeType, f.ID)
+	proposed := command{kind: commandChangeMembers, membership: next}
+	if endsReplacement {
+		return r.proposeCommand(proposed, newJointExit(proposed))
+	}
+	return r.proposeSingleChange(proposed, changeType, f.ID)
+}
+
+func (r *replica) isCurrent(f *follower) bool {
+	return r.isCaughtUp(f) && r.host.peers.GetStatus(f.Replica).IsLive
+}
+
+func (r *replica) isPromotable(f *follower) bool {
+	return r.isCurrent(f) && !r.isDamaged(f) && r.getMemberCondition(f.Replica).CanLead()
+}
+
+// checkRemainingVoters returns an error if next, which a change of the given kind leaves without the voter leaving, would depend on a faulty node.
+func (r *replica) checkRemainingVoters(next keyspace.Descriptor, leaving *follower, kind ChangeKind) error {
+	// A voter that may return is worth more than one whose disk may accept no entry. A server
+	// that is shutting down gains by a demotion, since it restarts without that voter (S15).
+	isReliable := func(member keyspace.Replica) bool {
+		condition := r.getMemberCondition(member)
+		return (member.ID == r.id || r.isCurrent(r.findFollower(member.ID))) && !condition.HasDiskFault && (!condition.IsDraining || kind == Demote)
+	}
+	isFaulty := func(member keyspace.Replica) bool { return !r.getMemberCondition(member).CanLead() }
+	prefersFaultyVoter := kind != Demote && isReliable(leaving.Replica) && slices.ContainsFunc(next.ListVoters(), isFaulty)
+	if !r.isLost(leaving.Replica) && (prefersFaultyVoter || !next.HasQuorum(isReliable)) {
+		return fmt.Errorf("%w: without node %d, shard %d would depend on a node that has a disk fault or is shutting down", ErrNotCaughtUp, leaving.NodeID, r.shard)
+	}
+	return nil
 }
 
 func (r *replica) getMemberCondition(member keyspace.Replica) peer.Condition {
@@ -219,8 +245,13 @@ func (r *replica) hasEveryCommit(member keyspace.Replica) bool {
 	return r.leadership.durableIndex >= commitIndex
 }
 
-func (r *replica) proposeCommand(c command, changeType raftpb.ConfChangeType, member keyspace.ReplicaID) error {
-	err := r.node.ProposeConfChange(newConfChange(c, changeType, member))
+func (r *replica) proposeSingleChange(c command, changeType raftpb.ConfChangeType, member keyspace.ReplicaID) error {
+	return r.proposeCommand(c, newConfChange(c, changeType, member))
+}
+
+// proposeCommand takes the confChange that has c as its context.
+func (r *replica) proposeCommand(c command, confChange raftpb.ConfChangeI) error {
+	err := r.node.ProposeConfChange(confChange)
 	if err != nil {
 		// Raft has already counted the command as pending, and would turn the next one into an empty entry.
 		r.stepDown("a command was dropped")

@@ -15,6 +15,22 @@ import (
 	"github.com/jorvik-market/jorvik/internal/replication/snapshot"
 )
 
+func TestDescriptorKeepsItsReplacement(t *testing.T) {
+	descriptor := keyspace.Descriptor{ID: 2, Epoch: 3, NextReplicaID: 6, Replacement: keyspace.Replacement{IncomingID: 4, OutgoingID: 2}}
+	for id := range keyspace.ReplicaID(5) {
+		descriptor.Replicas = append(descriptor.Replicas, keyspace.Replica{ID: id + 1, Address: "a", IsLearner: id == 4})
+	}
+	decoded, err := decode(AppendDescriptor(nil, descriptor), ReadDescriptor)
+	require.NoError(t, err)
+	require.Equal(t, descriptor, decoded)
+	state := newConfState(decoded)
+	require.Equal(t, [][]uint64{{1, 3, 4}, {1, 2, 3}, {5}}, [][]uint64{state.Voters, state.VotersOutgoing, state.Learners})
+
+	descriptor.Replacement.OutgoingID = 9
+	_, err = decode(AppendDescriptor(nil, descriptor), ReadDescriptor)
+	require.Error(t, err, "the descriptor has an incoming voter and no outgoing one")
+}
+
 func newAppendMessage() *raftpb.Message {
 	return &raftpb.Message{
 		Type: raftpb.MsgApp.Enum(), From: new(uint64(0)), To: new(uint64(0)), Reject: new(true), Context: []byte("context"),

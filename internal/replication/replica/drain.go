@@ -8,7 +8,7 @@ import (
 )
 
 // isNeededByMove reports a group that the nodes which are shutting down would leave with exactly half of
-// its voters. A move has such an even number between its promotion and its removal, which restores the
+// its voters. A move out of a zone with two voters has such an even number until its removal, which restores the
 // majority. For the first two heartbeat intervals of the drain, a promotion or another node's drain may
 // still be on its way here.
 func (h *Host) isNeededByMove(drainDuration time.Duration) bool {

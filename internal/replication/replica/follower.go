@@ -146,7 +146,7 @@ func (r *replica) isAwaited(f *follower) bool {
 func (r *replica) hasLeaderWork() bool {
 	l := r.leadership
 	return min(r.commitIndex, l.durableIndex) < l.lastIndex || l.confirmedRound < l.startedRound ||
-		l.transferTarget != 0 || !r.host.getCondition().CanLead() || r.hasFailingVoter() ||
+		l.transferTarget != 0 || !r.host.getCondition().CanLead() || r.hasFailingVoter() || r.appliedMembership.Replacement.IsInProgress() ||
 		slices.ContainsFunc(l.followers, func(f *follower) bool { return f.snapshot != nil || r.isAwaited(f) })
 }
 
@@ -166,6 +166,7 @@ func (r *replica) retransmit() {
 	}
 	l.pastCommits[0] = r.commitIndex
 	r.checkDiskLag()
+	r.completeReplacement()
 	r.demoteFailedVoter()
 	for _, f := range l.followers {
 		if f.match == f.matchAtRetry && r.isAwaited(f) {

@@ -94,6 +94,7 @@ var (
 	pathSnapshotRound         = coverage.NewPath("replica_snapshot_round")
 	pathSnapshotAbandoned     = coverage.NewPath("replica_snapshot_abandoned")
 	pathSplit                 = coverage.NewPath("replica_split")
+	pathVoterReplaced         = coverage.NewPath("replica_voter_replaced")
 	pathVoterAdded            = coverage.NewPath("replica_voter_added")
 	pathInitializationSkipped = coverage.NewPath("replica_initialization_skipped")
 	pathDiskFault             = coverage.NewPath("replica_disk_fault")

@@ -174,12 +174,17 @@ func (s *raftStorage) listMemberships(appliedIndex uint64) ([]membership, error)
 }
 
 func newConfState(descriptor keyspace.Descriptor) *raftpb.ConfState {
-	state := raftpb.EnsureConfState(nil)
+	state, replacement := raftpb.EnsureConfState(nil), descriptor.Replacement
 	for _, member := range descriptor.Replicas {
 		if member.IsLearner {
 			state.Learners = append(state.Learners, uint64(member.ID))
-		} else {
+			continue
+		}
+		if member.ID != replacement.OutgoingID {
 			state.Voters = append(state.Voters, uint64(member.ID))
+		}
+		if replacement.IsInProgress() && member.ID != replacement.IncomingID {
+			state.VotersOutgoing = append(state.VotersOutgoing, uint64(member.ID))
 		}
 	}
 	return state

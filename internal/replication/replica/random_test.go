@@ -309,6 +309,9 @@ func (r *faultRun) planRepair(status Status) Change {
 		}
 	}
 	if index := slices.IndexFunc(members, func(member keyspace.Replica) bool { return member.IsLearner }); index >= 0 {
+		if voters := status.Descriptor.ListVoters(); len(voters) >= r.voterCount && r.DrawBool(0.7) {
+			return Change{Kind: Replace, NodeID: members[index].NodeID, ReplacedNodeID: voters[r.Random().IntN(len(voters))].NodeID}
+		}
 		return Change{Kind: Promote, NodeID: members[index].NodeID}
 	}
 	n := r.nodes[r.Random().IntN(len(r.nodes))]

@@ -198,11 +198,33 @@ func newConfChange(c command, changeType raftpb.ConfChangeType, member keyspace.
 	return &raftpb.ConfChange{Type: &changeType, NodeId: new(uint64(member)), Context: c.encode()}
 }
 
-func decodeCommand(entry *raftpb.Entry) (command, *raftpb.ConfChange, error) {
-	change := &raftpb.ConfChange{}
-	if err := proto.Unmarshal(entry.GetData(), change); err != nil {
+// newJointEntry enters the joint configuration of c's replacement.
+func newJointEntry(c command) *raftpb.ConfChangeV2 {
+	replacement := c.membership.Replacement
+	return &raftpb.ConfChangeV2{
+		Transition: raftpb.ConfChangeTransitionJointExplicit.Enum(), Context: c.encode(),
+		Changes: []*raftpb.ConfChangeSingle{
+			{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(uint64(replacement.IncomingID))},
+			{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(replacement.OutgoingID))},
+		},
+	}
+}
+
+// newJointExit leaves a joint configuration, which removes its outgoing voter.
+func newJointExit(c command) *raftpb.ConfChangeV2 { return &raftpb.ConfChangeV2{Context: c.encode()} }
+
+func decodeCommand(entry *raftpb.Entry) (command, *raftpb.ConfChangeV2, error) {
+	var encoded interface {
+		proto.Message
+		raftpb.ConfChangeI
+	} = &raftpb.ConfChange{}
+	if entry.GetType() == raftpb.EntryConfChangeV2 {
+		encoded = &raftpb.ConfChangeV2{}
+	}
+	if err := proto.Unmarshal(entry.GetData(), encoded); err != nil {
 		return command{}, nil, err
 	}
+	change := encoded.AsV2()
 	decoded, err := decode(change.GetContext(), readCommand)
 	decoded.membership.Entry = getEntryID(entry)
 	return decoded, change, err

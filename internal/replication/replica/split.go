@@ -20,7 +20,7 @@ func (r *replica) proposeSplit(c *pendingChange) error {
 	}
 	if c.stage == stageWaiting {
 		c.stage = stageCheckpointing
-		return r.proposeCommand(command{kind: commandCheckpoint}, raftpb.ConfChangeUpdateNode, 0)
+		return r.proposeSingleChange(command{kind: commandCheckpoint}, raftpb.ConfChangeUpdateNode, 0)
 	}
 	if r.checkpoint.index < r.leadership.urgentIndex {
 		return nil
@@ -31,7 +31,7 @@ func (r *replica) proposeSplit(c *pendingChange) error {
 	child.ID, child.Range.Start = c.ChildID, c.SplitPosition
 	c.stage = stageProposed
 	r.stopServing()
-	return r.proposeCommand(command{kind: commandSplit, membership: parent, child: child}, raftpb.ConfChangeUpdateNode, 0)
+	return r.proposeSingleChange(command{kind: commandSplit, membership: parent, child: child}, raftpb.ConfChangeUpdateNode, 0)
 }
 
 // beginSplit pauses apply at the split entry, then checkpoints, clones the child

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,42 +12,58 @@ import (
 	"github.com/jorvik-market/jorvik/internal/replication/replica"
 )
 
-// This test passes while the limit exists. A move promotes the new voter before it removes the former one.
-func TestKnownBugZoneOutageDuringAMoveStopsItsShard(t *testing.T) {
+// Server 2 is decommissioned, and its replicas move to server 5 of the same zone. A zone fails while both are voters.
+func TestZoneOutageDuringAMoveStopsNoShard(t *testing.T) {
 	t.Parallel()
-	for name, isDeclaredLost := range map[string]bool{"the zone returns": false, "the zone is declared lost": true} {
-		t.Run(name, func(t *testing.T) {
-			runSeeds(t, func(t *testing.T, c *cluster) {
-				c.bootstrapInThreeZones(6)
-				source, target := c.servers[2], c.servers[5]
-				var moved keyspace.ShardID
-				c.metadata.Decommission(source.Address(), func(err error) { require.NoError(t, err) })
-				require.True(t, c.RunUntil(func() bool {
-					for _, status := range target.node.Host().GetReplicas() {
-						voters := keyspace.ListAddresses(status.Descriptor.ListVoters())
-						if status.Descriptor.ID != keyspace.MetaShardID && slices.Contains(voters, source.Address()) && slices.Contains(voters, target.Address()) {
-							moved = status.Descriptor.ID
-						}
+	for zone := range 3 {
+		for _, isMetadataGroup := range []bool{false, true} {
+			t.Run(fmt.Sprintf("zone %d, metadata group %t", zone, isMetadataGroup), func(t *testing.T) {
+				runSeeds(t, func(t *testing.T, c *cluster) {
+					c.bootstrapInThreeZones(6)
+					c.startMoveUntilBothVote(c.servers[2], c.servers[5], isMetadataGroup)
+					failed := []*server{c.servers[zone], c.servers[zone+3]}
+					for _, s := range failed {
+						s.LosePower()
 					}
-					return moved != 0
-				}, waitTimeout))
-				source.LosePower()
-				target.LosePower()
-				c.RunFor(2 * c.config.DeadNodeDelay)
-				for _, s := range []*server{c.servers[0], c.servers[1], c.servers[3], c.servers[4]} {
-					isLeader := func(status replica.Status) bool { return status.Descriptor.ID == moved && status.IsLeader }
-					require.False(t, slices.ContainsFunc(s.node.Host().GetReplicas(), isLeader), "the limit is gone; update the README")
-				}
-				if isDeclaredLost {
-					c.requireDeclarationWithLoss(source.Address(), target.Address())
-				} else {
-					c.start(source)
-					c.start(target)
+					c.RunFor(1500 * time.Millisecond)
+					require.Empty(t, c.listShardsWithoutLeader(failed))
+					c.requireRows()
+
+					for _, s := range failed {
+						c.start(s)
+					}
 					c.waitUntilHealthy()
-				}
-				c.RunFor(time.Second)
-				c.requireRows()
+					c.requireRows()
+				})
 			})
-		})
+		}
 	}
+}
+
+func (c *cluster) startMoveUntilBothVote(source, target *server, isMetadataGroup bool) {
+	c.metadata.Decommission(source.Address(), func(err error) { require.NoError(c.t, err) })
+	require.True(c.t, c.RunUntil(func() bool {
+		return slices.ContainsFunc(target.node.Host().GetReplicas(), func(status replica.Status) bool {
+			voters := keyspace.ListAddresses(status.Descriptor.ListVoters())
+			return (status.Descriptor.ID == keyspace.MetaShardID) == isMetadataGroup &&
+				slices.Contains(voters, source.Address()) && slices.Contains(voters, target.Address())
+		})
+	}, waitTimeout))
+}
+
+func (c *cluster) listShardsWithoutLeader(stopped []*server) (shards []keyspace.ShardID) {
+	hasLeader := map[keyspace.ShardID]bool{}
+	for _, s := range c.servers {
+		if !slices.Contains(stopped, s) {
+			for _, status := range s.node.Host().GetReplicas() {
+				hasLeader[status.Descriptor.ID] = hasLeader[status.Descriptor.ID] || status.IsLeader
+			}
+		}
+	}
+	for shard, isLed := range hasLeader {
+		if !isLed {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
 }
