@@ -76,3 +76,12 @@ It has not run on separate machines.
 | `SlowServerIsSuspectedAndNotRelayed` | It counts the probes one tick later. The suspicion now arises in the last tick, whose report goes to all servers. |
 | `OnlyAGatewayThatDiffersIsSlow` | Replaced, with the code that it tested, by the tests in `client/gateway_share_test.go`. |
 | `test/mutation` | "saturated servers keep leading" disables the new rule. Seven entries are new. |
+
+## Bursts of the disk
+
+At 250,000 orders/s beside a backup, servers handed over every leadership for a disk delay of 25 to 37 ms that had ended a second later, and each handover cost more than the delay.
+A disk's delay partly follows the server's own merges and backups, so it now counts by the lower quartile of twenty replies, and no longer by the least of five. A burst of 1.5 s moves nothing,
+and a lasting delay is found about a second later than before. Eight times the limit still counts at once. The least of fifteen replies failed 6 of 30 simulated seeds, because some replies catch a slow disk idle.
+
+A leader's own comparison with its followers' disks had the opposite fault. It took the end of each slow write for a recovery, so 300 ms writes were found after 1.5 or 3 s, by their phase.
+`TestLeaderWithSlowDiskHandsOverUntilItRecovers` failed on 3 of 40 other seeds for that.

@@ -25,7 +25,9 @@ type observation struct {
 	incarnation uint64
 	// cpuStates has what each server replies of its CPU.
 	cpuStates map[keyspace.Address]CPUState
-	actions   Actions
+	// firstDiskDelay is what the first server replies of its disk.
+	firstDiskDelay time.Duration
+	actions        Actions
 }
 
 func newObservation(serverCount int) *observation {
@@ -46,7 +48,11 @@ func (o *observation) run(duration time.Duration, getDelay func(Probe) time.Dura
 		o.actions = Actions{actions.Probes, append(o.actions.Resets, actions.Resets...), append(o.actions.Reroutes, actions.Reroutes...)}
 		for _, probe := range actions.Probes {
 			if delay := getDelay(probe); delay != noReply {
-				o.RecordReply(o.now+delay, probe, Reply{SentAt: o.now, Incarnation: o.incarnation, CPU: o.cpuStates[probe.To]})
+				reply := Reply{SentAt: o.now, Incarnation: o.incarnation, CPU: o.cpuStates[probe.To]}
+				if probe.To == o.servers[0] {
+					reply.DiskDelay = o.firstDiskDelay
+				}
+				o.RecordReply(o.now+delay, probe, reply)
 			}
 		}
 	}
@@ -80,6 +86,25 @@ func TestSlowServerIsSuspectedAndNotRelayed(t *testing.T) {
 		require.NotEmpty(t, o.ListSuspects())
 		o.run(10*time.Second, o.delayFirst(usualDelay, usualDelay))
 		require.Empty(t, o.ListSuspects())
+	}
+}
+
+func TestOnlyALastingOrSevereDiskDelayRaisesSuspicion(t *testing.T) {
+	for _, test := range []struct {
+		diskDelay, duration time.Duration
+		isSuspect           bool
+	}{
+		{lateDelay, 1500 * time.Millisecond, false},
+		{lateDelay, 2500 * time.Millisecond, true},
+		{5 * lateDelay, time.Second, true},
+	} {
+		o := newObservation(9)
+		o.run(2*time.Second, o.delayFirst(usualDelay, usualDelay))
+		o.firstDiskDelay = test.diskDelay
+		o.run(test.duration, o.delayFirst(usualDelay, usualDelay))
+		o.firstDiskDelay = 0
+		o.run(time.Second, o.delayFirst(usualDelay, usualDelay))
+		require.Equal(t, test.isSuspect, len(o.ListSuspects()) > 0, "%v for %v", test.diskDelay, test.duration)
 	}
 }
 

@@ -8,17 +8,21 @@ import (
 const (
 	// silenceTimeout is the wait after which a path counts as broken, not as slow.
 	silenceTimeout = 300 * time.Millisecond
-	// A burst of work delays some probes, and a slow link or disk all of the last standingReplyCount.
+	// A burst of work delays some probes, and a slow link all of the last standingReplyCount.
 	standingReplyCount = 5
+	// A server's own merges and backups slow its disk for a second or two, which costs less than a handover.
+	// Its standing delay is the lower quartile of the last diskReplyCount, because some replies catch a slow disk idle.
+	diskReplyCount = 20
 	// stallWeight is the number of a server's CPU stalls that an order is taken to meet: its request and its commit each need a CPU.
 	stallWeight = 2
 )
 
 // path times the probes to one server, directly or through one relay.
 type path struct {
-	// replyDelays has the round trip plus the disk delay of the last replies, the newest first.
-	replyDelays [standingReplyCount]time.Duration
-	cpu         CPUState
+	// roundTrips and diskDelays are those of the last replies, the newest first.
+	roundTrips [standingReplyCount]time.Duration
+	diskDelays [diskReplyCount]time.Duration
+	cpu        CPUState
 	// probedAt is the time of the last probe, and echoedAt that of the last one with a reply.
 	probedAt, echoedAt time.Duration
 	// awaitedSince is the start of the wait for the next reply, if isAwaited.
@@ -40,8 +44,9 @@ func (p *path) recordReply(now time.Duration, reply Reply) bool {
 	}
 	p.requestLoss.update(reply.ObserverSegments)
 	p.replyLoss.update(reply.ServerSegments)
-	copy(p.replyDelays[1:], p.replyDelays[:])
-	p.replyDelays[0], p.cpu = now-reply.SentAt+reply.DiskDelay, reply.CPU
+	copy(p.roundTrips[1:], p.roundTrips[:])
+	copy(p.diskDelays[1:], p.diskDelays[:])
+	p.roundTrips[0], p.diskDelays[0], p.cpu = now-reply.SentAt, reply.DiskDelay, reply.CPU
 	p.echoedAt, p.hasReply = reply.SentAt, true
 	p.isAwaited, p.awaitedSince = reply.SentAt < p.probedAt, now
 	return true
@@ -56,12 +61,14 @@ func (p *path) getWait(now time.Duration) time.Duration {
 
 // getDelay returns the delay of the last reply, or the wait for the next one if that is longer.
 func (p *path) getDelay(now time.Duration) time.Duration {
-	return max(p.replyDelays[0]+p.getTailDelay(), p.getWait(now))
+	return max(p.roundTrips[0]+p.diskDelays[0]+p.getTailDelay(), p.getWait(now))
 }
 
 // getStandingDelay returns the delay that does not come and go with bursts of work.
 func (p *path) getStandingDelay() time.Duration {
-	return slices.Min(p.replyDelays[:]) + p.getTailDelay()
+	diskDelays := p.diskDelays
+	slices.Sort(diskDelays[:])
+	return slices.Min(p.roundTrips[:]) + diskDelays[diskReplyCount/4] + p.getTailDelay()
 }
 
 // getTailDelay returns the cost of lost packets and CPU stalls, which set p99 although most probes miss them.

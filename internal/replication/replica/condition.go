@@ -67,9 +67,14 @@ func (r *replica) lacksFailedSnapshot() bool {
 func (r *replica) checkDiskLag() {
 	l, interval := r.leadership, r.config.getRetryInterval()
 	l.commitLatency.update(l.lastIndex, r.commitIndex, interval)
-	if l.durableIndex >= min(l.pastCommits[1], r.commitIndex) || l.commitLatency.explainsWait(r.host.log.GetHealth().PendingAge, interval) {
+	switch isExplained := l.commitLatency.explainsWait(r.host.log.GetHealth().PendingAge, interval); {
+	case !isExplained && l.durableIndex < min(l.pastCommits[1], r.commitIndex):
+		l.diskLag += interval
+	case isExplained || r.host.GetLogDelay() < 2*interval:
+		// A disk that has caught up by finishing a slow write has not recovered.
 		l.diskLag = max(l.diskLag-interval, 0)
-	} else if l.diskLag += interval; l.diskLag >= r.config.DiskStallTimeout {
+	}
+	if l.diskLag >= r.config.DiskStallTimeout {
 		pathSlowDisk.Record()
 		l.diskLag = 0
 		r.host.slowDiskTicks.Store(maxSlowDiskTicks)
