@@ -42,6 +42,33 @@ No run refused an order or gave a wrong answer.
 The simulation, whose CPUs and disks have no queue, takes 280 to 340 ms for a pause. So the limits are met where the cluster has capacity to spare, and missed on this machine's shared
 disk. We attribute the rest to the backlog and its retries, but did not trace it. Full nodes and separate machines were not measured.
 
+## Where the rest went
+
+On nine virtual machines at 125,000 orders/s, a kill cost the slowest order 676 ms and a pause 868. We traced every command of the slow orders in a simulation with reads,
+cancellations and the feed, in which an order takes 23 ms. After a kill the leader was elected within 40 to 75 ms, and the rest was this:
+
+| Cause | Cost | Change |
+|---|---|---|
+| The gateway waited for its next probe, and for that probe's round | 50 ms | A new leader announces itself to the routers that it has just redirected. |
+| Blocked readers had asked to settle the waiting orders. Their requests reached the new leader with the orders' own, and needed fewer rounds | 95 ms | Such a leader settles no lock for 100 ms. |
+| A fast attempt gave up after 200 ms, before any election. Its classic retry was rolled back by readers, so a third attempt followed | 100 to 200 ms | It gives up after 400 ms. |
+| The oracle's clients heard of the new leader before it served. It dropped their requests, whose next resend had backed off | up to 380 ms | The first reply of a new leader repeats the earlier requests. |
+| The first pre-vote came before the other voter had lost the leader, or from the shorter log | 20 to 40 ms | The voter keeps it, or campaigns at once. |
+| Placement was transferring a leadership to the server that had paused | 450 ms | A transfer ends when its target is overdue. |
+| Silence was counted in steps of 50 ms | 37 ms on average | Steps of 25 ms, and a limit of 225 to 250. |
+
+The slowest call of each kind in that simulation, in ms, over three seeds before and four after. The changes were not timed singly.
+
+| Fault | Order, before | Order, after | Fresh read, before; after | Feed, before; after |
+|---|---|---|---|---|
+| A leader is killed | 253 to 277 | 142 to 162 | 216; 208 | 238; 209 |
+| The oracle's leader is killed | 225 to 283 | 144 to 153 | 257; 192 | 399; 377 |
+| A leader is paused | 558 to 896 | 347 to 372 | 472; 421 | 615; 424 |
+| The oracle's leader is paused | 507 to 716 | 357 to 370 | 811; 416 | 665; 435 |
+
+The first runs abandoned 1% of the attempts, and the later ones none, because their retries had become the slowest orders.
+With them, the later code has 141 to 250 ms after a kill and 371 to 659 after a pause.
+
 ## Two limits
 
 **A shard that loses its majority in mid-commit keeps other shards' keys locked.** No rule can release them safely while one shard's log decides an attempt.

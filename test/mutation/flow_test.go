@@ -78,7 +78,7 @@ var flowRules = []struct {
 	{"queued scans are bounded", scanTest, edit{"base/flow/scans.go", ">= maxQueuedScans", "< 0"}},
 	{"reads are bounded", "internal/kv/txn/TestReadsAreBounded", edit{"kv/txn/admission.go", ">= flow.MaxReadKeys", "< 0"}},
 	{"no resend into a backlog", "internal/kv/router/TestShardWithABacklogIsUnreachableUntilItDrains", edit{"base/flow/window.go", "now+backlogMemory*latency", "0"}},
-	{"no abort in a backlog", overloadTrace, edit{"base/flow/retry.go", "SilenceTimeout+backlogMemory*w.getBacklog(now)", "SilenceTimeout"}},
+	{"no abort in a backlog", overloadTrace, edit{"base/flow/retry.go", "FailoverTimeout+backlogMemory*w.getBacklog(now)", "FailoverTimeout"}},
 	{"few probes into a backlog", overloadTrace, edit{"base/flow/retry.go", "w.getBacklog(now)/2", "0"}},
 	{"few probes in all", "internal/kv/router/TestProbeRateIsBoundedWhenEveryShardIsSilent", edit{"base/flow/retry.go", "*probeIntervalPerShard", "*0"}},
 	{"saturated servers keep leading", "internal/network/health/TestOverloadRaisesSuspicionOnlyOfABrokenLink", edit{"network/health/observer.go", "if l.direct.cpu.IsBusy {", "if false {"}},

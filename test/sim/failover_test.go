@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
@@ -44,6 +46,41 @@ func TestFailoverBoundsTheSlowestOrder(t *testing.T) {
 					require.Len(s.t, latencies, stream.totalCount, "orders with an outcome")
 					require.Less(s.t, slices.Max(latencies), test.limit, "slowest order")
 				})
+			})
+		}
+	}
+}
+
+// Reads settle the locks of the orders that wait for the new leader, and a round takes about 20 ms.
+func TestFailoverBoundsTheSlowestCallOfASaleWithReads(t *testing.T) {
+	if quickSeedCount < coverageSeedCount {
+		t.Skip("the trace has one thread, so the race detector would only slow it")
+	}
+	for name, test := range map[string]struct {
+		inject func(*simenv.Host)
+		limit  time.Duration
+	}{
+		"kill":  {(*simenv.Host).Kill, 200 * time.Millisecond},
+		"pause": {(*simenv.Host).Pause, 500 * time.Millisecond},
+	} {
+		for _, isOracle := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, oracle %t", name, isOracle), func(t *testing.T) {
+				t.Parallel()
+				r := startReadTrace(t, max(*firstSeedFlag, 1), 0)
+				r.SetNetworkConditions(simenv.NetworkConditions{MaxDelay: 6 * time.Millisecond})
+				for _, each := range r.servers {
+					each.SlowDisk(2*time.Millisecond, 5*time.Second)
+				}
+				r.After(2*time.Second, func() {
+					leaders := r.findLeaders()
+					oracle := leaders[slices.IndexFunc(leaders, func(l leadership) bool { return l.Descriptor.ID == keyspace.MetaShardID })].server
+					test.inject(leaders[slices.IndexFunc(leaders, func(l leadership) bool { return (l.server == oracle) == isOracle })].server.Host)
+				})
+				r.run()
+				require.Less(t, r.getLatency("order", 100), test.limit, "slowest order")
+				for _, call := range []string{"fresh read", "stale read", "list", "cancel", "feed"} {
+					require.Less(t, r.getLatency(call, 100), test.limit+250*time.Millisecond, "slowest %s", call)
+				}
 			})
 		}
 	}

@@ -15,16 +15,16 @@ import (
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
-// readTrace is a sale with reads beside it, in which 1% of the attempts are abandoned and half of the orders want one item.
+// readTrace is a sale with reads beside it, in which some attempts are abandoned and half of the orders want one item.
 type readTrace struct {
 	*overload
 	latencies            map[string][]time.Duration
 	warmUpEndsAt, endsAt time.Duration
 }
 
-func startReadTrace(t *testing.T) *readTrace {
-	s := &simulation{Simulator: simenv.New(max(*firstSeedFlag, 1), simenv.Config{}), scenario: scenario{
-		serverCount: 6, gatewayCount: 3, shardsPerNode: 2, abandonRate: 0.01, usesMemoryEngine: true,
+func startReadTrace(t *testing.T, seed uint64, abandonRate float64) *readTrace {
+	s := &simulation{Simulator: simenv.New(seed, simenv.Config{}), scenario: scenario{
+		serverCount: 6, gatewayCount: 3, shardsPerNode: 2, abandonRate: abandonRate, usesMemoryEngine: true,
 		memoryBudget: 256 << 20, segmentSize: 256 << 10, logSizeBudget: 64 << 20,
 	}}
 	s.logger = s.NewLogger("test")
@@ -130,7 +130,7 @@ func TestReadsBesideAbandonedOrders(t *testing.T) {
 	if quickSeedCount < coverageSeedCount {
 		t.Skip("the trace has one thread, so the race detector would only slow it")
 	}
-	r := startReadTrace(t)
+	r := startReadTrace(t, max(*firstSeedFlag, 1), 0.01)
 	r.pauseHosts()
 	recoveryRatio := r.run()
 	require.Less(t, recoveryRatio, 1.5, "recoveries for each abandoned attempt")

@@ -14,9 +14,9 @@ func (w *Window) IsResendDue(now, sentAt time.Duration) bool {
 }
 
 // IsAbortDue reports whether a fast attempt gives up on a silent shard. An abort and
-// a retry cost more commands than the attempt, so a backlog must not cause them.
+// a retry cost more commands than the attempt, so neither a failover nor a backlog may cause them.
 func (w *Window) IsAbortDue(now, sentAt time.Duration) bool {
-	return w.isSuspect && now-sentAt >= SilenceTimeout+backlogMemory*w.getBacklog(now)
+	return w.isSuspect && now-sentAt >= FailoverTimeout+backlogMemory*w.getBacklog(now)
 }
 
 // GetMinProbeInterval limits the probes of a shard while silentCount shards need them.

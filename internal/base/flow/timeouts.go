@@ -13,4 +13,6 @@ const (
 	WaiterTimeout = 2500 * time.Millisecond
 	// SilenceTimeout is how long a leader may leave commands unanswered before it is suspect.
 	SilenceTimeout = 200 * time.Millisecond
+	// FailoverTimeout is the silence within which a busy shard has replaced its leader.
+	FailoverTimeout = 400 * time.Millisecond
 )

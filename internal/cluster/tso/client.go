@@ -78,6 +78,8 @@ type Client struct {
 	isSendScheduled                bool
 	// lastReplyAt is the time of the last reply, and answeredOpenedAt the latest openedAt of an answered request.
 	lastReplyAt, answeredOpenedAt time.Duration
+	// isLeaderNew is set from a change of the leader until the next reply. A leader drops requests until it has started its oracle.
+	isLeaderNew bool
 }
 
 type call struct {
@@ -99,7 +101,7 @@ type openRequest struct {
 func NewClient(config ClientConfig) *Client {
 	c := &Client{config: config, loop: config.Runtime.NewLoop("tso-client"), lastID: config.Runtime.Uint64()}
 	config.Network.Handle(transport.ChannelOracleReply, c.handleReply)
-	config.Locator.OnLeaderChange(func() { c.loop.Post(c.resendAll) })
+	config.Locator.OnLeaderChange(func() { c.loop.Post(c.handleLeaderChange) })
 	return c
 }
 
@@ -223,6 +225,10 @@ func (c *Client) handleReply(_ keyspace.Address, message []byte) {
 	}
 	calls := c.inFlight[index].calls
 	c.lastReplyAt, c.answeredOpenedAt = now, max(c.answeredOpenedAt, c.inFlight[index].openedAt)
+	if sentAt := c.inFlight[index].sentAt; c.isLeaderNew {
+		c.isLeaderNew = false
+		c.loop.Post(func() { c.resend(func(_ int, open *openRequest, _ time.Duration) bool { return open.sentAt < sentAt }) })
+	}
 	c.inFlight = slices.Delete(c.inFlight, index, index+1)
 	c.requestInterval = decoded.requestInterval
 	c.scheduleSendLocked(now)
@@ -278,7 +284,10 @@ func (c *Client) isStalledLocked(now time.Duration) bool {
 	return now-c.lastReplyAt >= resendDelay || c.answeredOpenedAt >= c.inFlight[0].openedAt
 }
 
-func (c *Client) resendAll() {
+func (c *Client) handleLeaderChange() {
+	c.mutex.Lock()
+	c.isLeaderNew = len(c.inFlight) > 0
+	c.mutex.Unlock()
 	c.resend(func(int, *openRequest, time.Duration) bool { return true })
 }
 

@@ -1,10 +1,8 @@
 package shard
 
 import (
-	"cmp"
 	"errors"
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
@@ -46,6 +44,7 @@ type leader struct {
 	blockedReads []blockedRead
 	settledReads
 	settlement
+	takeover
 }
 
 // request is a command with its sender.
@@ -63,6 +62,7 @@ func newLeader(m *machine) *leader {
 	l.unpushedCounts, l.runningRows = map[keyspace.Timestamp]int{}, map[rowID]runningRow{}
 	l.appliedSlot = l.evaluator.GetLastSlot()
 	l.scheduleTimers()
+	l.takeOver(m.searchingClients)
 	l.requestStartFloor()
 	return l
 }
@@ -87,8 +87,7 @@ func (l *leader) post(task func()) { l.machine.loop.Post(func() { l.run(task) })
 func (l *leader) stop() {
 	l.isStopped = true
 	l.reportLockCount(0)
-	bySession := func(a, b client) int { return cmp.Compare(a.session, b.session) }
-	for _, to := range slices.SortedFunc(maps.Keys(l.clients), bySession) {
+	for _, to := range sortClients(l.clients) {
 		l.machine.sendRedirect(to)
 	}
 }
@@ -176,6 +175,7 @@ func (l *leader) handleHashed(r *request, keyHash uint64) {
 		l.reply(r, &kv.Reply{Status: kv.StatusWrongShard})
 	case r.Op.IsPrewrite() && l.isBackedUp():
 		droppedPrewrites.Inc() // The router sends it again.
+	case l.deferSettlement(r):
 	case r.Op.IsCommitList():
 		l.commitListed(r)
 	case r.Op == kv.OpRestoreList:

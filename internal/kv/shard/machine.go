@@ -18,7 +18,8 @@ type machine struct {
 	id      keyspace.ShardID
 	keys    keyspace.Range
 	// leader is nil on a follower.
-	leader *leader
+	leader           *leader
+	searchingClients searchingClients
 	// isExpiryPending is the last value passed to Config.OnPendingExpiry.
 	isExpiryPending bool
 	// isLoadingResident is set while resident rows are being read.
@@ -81,6 +82,7 @@ func (m *machine) handleBatch(from client, commands []byte) {
 		if report, isFound := kv.DecodeCommitReport(commands); isFound {
 			m.group.ObserveCommit(report.Term, report.Index)
 		}
+		m.searchingClients.add(from, m.service.config.Runtime.Now())
 		m.sendRedirect(from)
 		return
 	}

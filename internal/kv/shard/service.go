@@ -79,6 +79,7 @@ func (s *Service) OpenMachine(group replica.Group, record []byte, view storage.V
 	}
 	state.GetExpiry = s.config.GetExpiry
 	m := &machine{State: state, service: s, group: group, loop: group.Loop(), id: descriptor.ID, keys: descriptor.Range}
+	m.searchingClients = searchingClients{}
 	s.mutex.Lock()
 	s.machines[m.id] = m
 	s.mutex.Unlock()

@@ -61,6 +61,9 @@ func (l *leader) setTimer(isSet *bool, delay time.Duration, task func(*leader)) 
 }
 
 func (l *leader) settleBlockers() {
+	if l.isInGrace() {
+		return
+	}
 	timeouts := l.timeout.get(l.now)
 	// These report whether younger locks can be stale too.
 	settleIfOlder := func(lock *mvcc.Lock, timeout time.Duration) bool {

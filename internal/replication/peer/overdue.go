@@ -3,13 +3,15 @@ package peer
 import "github.com/jorvik-market/jorvik/internal/base/keyspace"
 
 // Heartbeats are too rare to find a paused leader within an order's deadline, and more of them would cost
-// an idle cluster CPU. A node with work therefore also checks its peers once per Config.ContactInterval.
+// an idle cluster CPU. A node with work therefore also checks its peers in short intervals.
 
 const (
-	// From contactCheckCount on, a whole interval has passed without a message, and the peer is asked for one.
-	contactCheckCount = 2
-	// overdueCheckCount spans five whole intervals. By default that exceeds one retransmission by TCP, and a burst of CPU steal.
-	overdueCheckCount = 6
+	// ChecksPerHeartbeat is the number of calls of CheckSilence in a heartbeat interval.
+	ChecksPerHeartbeat = 8
+	// From contactCheckCount on, two whole intervals have passed without a message, and the peer is asked for one.
+	contactCheckCount = 3
+	// overdueCheckCount spans nine whole intervals. By default that exceeds one retransmission by TCP, and a burst of CPU steal.
+	overdueCheckCount = 10
 )
 
 // CheckSilence counts one check of the node at address. It reports whether that has made the node overdue.

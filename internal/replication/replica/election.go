@@ -29,6 +29,7 @@ type election struct {
 	preferredLeader keyspace.ReplicaID
 	degradation     degradationRecord
 	support         preVoteSupport
+	earlyPreVote    earlyPreVote
 }
 
 // getElectionStagger returns the delay between the first campaigns of two voters.
@@ -205,6 +206,7 @@ func (r *replica) checkLiveness() {
 	case r.leaderID == 0:
 	case !isKnown || !r.host.peers.GetStatus(leader).IsResponsive() || r.host.clock.HasTimedOut(r.leaderContactTick.Load()):
 		r.forgetLeader()
+		r.receiveEarlyPreVote()
 	}
 	r.scheduleFlush()
 }

@@ -193,7 +193,7 @@ func (r *replica) sendTransferRequest() {
 	}
 }
 
-// advanceTransfer abandons a transfer that is late, and starts one if this node should not lead.
+// advanceTransfer abandons a transfer that is late or whose target has failed, and starts one if this node should not lead.
 func (r *replica) advanceTransfer() {
 	l := r.leadership
 	canLead := r.host.getCondition().CanLead()
@@ -201,7 +201,7 @@ func (r *replica) advanceTransfer() {
 		return
 	}
 	switch now := r.config.Runtime.Now(); {
-	case l.transferTarget != 0 && now >= l.transferDeadline:
+	case l.transferTarget != 0 && (now >= l.transferDeadline || !r.isResponsive(l.transferTarget)):
 		pathTransferTimeout.Record()
 		l.transferTarget, l.nextTransferTime = 0, now+r.config.FailureTimeout
 		r.sendTransferRequest()

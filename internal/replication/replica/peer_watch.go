@@ -5,13 +5,14 @@ import (
 	"sync/atomic"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/replication/peer"
 )
 
 // minBusyMessageCount is the number of Raft messages in one tick from which a node has work.
 // The periodic entries of an idle cluster cause fewer.
 const minBusyMessageCount = 8
 
-// peerWatch checks the nodes of this node's leaders and followers in every retry interval, from a tick
+// peerWatch checks the nodes of this node's leaders and followers several times a tick, from a tick
 // with work until FailureTimeout after it. An idle node relies on heartbeats alone.
 type peerWatch struct {
 	// messageCount counts the Raft messages since the last tick. The host loop owns the other fields.
@@ -51,5 +52,5 @@ func (h *Host) checkPeers() {
 			h.notifyReplicas((*replica).checkLiveness)
 		}
 	}
-	h.loop.After(h.config.getRetryInterval(), h.checkPeers)
+	h.loop.After(h.config.HeartbeatInterval/peer.ChecksPerHeartbeat, h.checkPeers)
 }

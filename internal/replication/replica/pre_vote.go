@@ -19,6 +19,22 @@ type preVoteSupport struct {
 	expiresAt   time.Duration
 }
 
+// earlyPreVote is a pre-vote that arrived while the voter still had a leader. Voters lose a
+// failed leader within milliseconds of each other, and the sender would repeat it only after a backoff.
+type earlyPreVote struct {
+	message   *raftpb.Message
+	expiresAt time.Duration
+}
+
+// receiveEarlyPreVote is called when the replica has lost its leader.
+func (r *replica) receiveEarlyPreVote() {
+	early := r.election.earlyPreVote
+	r.election.earlyPreVote = earlyPreVote{}
+	if r.node != nil && early.message != nil && r.config.Runtime.Now() < early.expiresAt {
+		r.receiveVoteRequest(early.message)
+	}
+}
+
 // supportPreCandidate leaves id time for its responses and the fsync of its term.
 func (r *replica) supportPreCandidate(id keyspace.ReplicaID) {
 	r.election.support = preVoteSupport{id, r.config.Runtime.Now() + 2*r.getElectionStagger()}
@@ -45,6 +61,7 @@ func (r *replica) admitPreVote(message *raftpb.Message) bool {
 		r.forgetLeader()
 		return r.node != nil
 	default:
+		r.election.earlyPreVote = earlyPreVote{message, r.config.Runtime.Now() + 2*r.getElectionStagger()}
 		return false
 	}
 }
@@ -54,6 +71,9 @@ func (r *replica) admitPreVote(message *raftpb.Message) bool {
 func (r *replica) admitPreCandidate(message *raftpb.Message) bool {
 	id, support := keyspace.ReplicaID(message.GetFrom()), r.election.support
 	logOrder := recovery.CompareEntries(entryID{Index: message.GetIndex(), Term: message.GetLogTerm()}, r.log.getLastEntry())
+	if logOrder < 0 && r.election.attemptCount == 0 && r.election.termCount == 0 && r.election.support.candidateID == 0 {
+		r.setElectionTimer(0) // The voter whose turn came first cannot win.
+	}
 	if logOrder < 0 || message.GetTerm() <= r.term {
 		return true // Raft rejects it.
 	}

@@ -70,7 +70,13 @@ func (r *replica) rankSuccessor(f *follower) successorRank {
 
 func (r *replica) canSucceed(f *follower) bool {
 	status := r.host.peers.GetStatus(f.Replica)
-	return !f.IsLearner && !r.isSendSuppressed(f.ID) && r.isCaughtUp(f) && status.CanLead() && !status.Condition.HasApplyBacklog
+	return !f.IsLearner && !r.isSendSuppressed(f.ID) && r.isCaughtUp(f) &&
+		status.IsResponsive() && status.CanLead() && !status.Condition.HasApplyBacklog
+}
+
+func (r *replica) isResponsive(id keyspace.ReplicaID) bool {
+	member, _ := r.findContact(id)
+	return r.host.peers.GetStatus(member).IsResponsive()
 }
 
 // mayHandOverTo reports whether a leader that still works, but should hand over, gains by successor.

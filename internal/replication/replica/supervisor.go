@@ -93,6 +93,9 @@ func (h *Host) finishRecovery(results []recovery.Result) {
 		err := results[index].Err
 		if silence, isSilence := errors.AsType[*recovery.SilenceError](err); isSilence && silence.Cause == nil {
 			h.postToReplica(r.shard, func(r *replica) { r.sendMembershipTo(silence.Addresses) })
+			if slices.Equal(silence.Addresses, []keyspace.Address{h.config.Network.LocalAddress()}) {
+				continue // The survey has met this replica between two phases, which refutes no earlier error.
+			}
 		}
 		if recovery.GetRemedy(err) == "" {
 			r.blockingError.Store(nil)
