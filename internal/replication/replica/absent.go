@@ -2,6 +2,7 @@ package replica
 
 import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/replication/codec"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
@@ -12,7 +13,7 @@ func (h *Host) replyForAbsentReplica(e envelope) {
 		h.send(e.getSender(), newMessage(kindMembershipRequest, e.reverse(), 0))
 	case kindSplitChild:
 		// The holder of the range may be any ancestor, whose floor says nothing about this split.
-		handleBodyWithHistory(e, readMembership, func(child membership, attached historyMetadata) {
+		handleBodyWithHistory(e, codec.ReadMembership, func(child membership, attached historyMetadata) {
 			for _, r := range h.listReplicas() {
 				if r.id == e.to && r.getPublishedState().heldRange.Overlaps(child.Range) {
 					r.loop.Post(func() { r.createChildWithoutStore(child, attached, recovery.Rejoin{}) })
@@ -20,10 +21,10 @@ func (h *Host) replyForAbsentReplica(e envelope) {
 			}
 		})
 	case kindMembership:
-		handleBodyWithHistory(e, readMembership, func(m membership, attached historyMetadata) {
+		handleBodyWithHistory(e, codec.ReadMembership, func(m membership, attached historyMetadata) {
 			// A predecessor with a lower ID must remove itself first.
 			if !h.postToReplica(m.ID, func(r *replica) { r.receiveMembership(e.getSender(), m, attached) }) && h.createReplica(m) == recovery.AbsenceLost {
-				h.send(e.getSender(), appendHistoryMetadata(appendMembership(newMessage(kindGone, e.reverse(), 0), m), historyMetadata{}))
+				h.send(e.getSender(), appendHistoryMetadata(codec.AppendMembership(newMessage(kindGone, e.reverse(), 0), m), historyMetadata{}))
 			}
 		})
 	}
@@ -41,7 +42,7 @@ func (h *Host) createReplica(m membership) recovery.Absence {
 		// A split has created it since the message arrived.
 		absence = recovery.AbsenceBeforeSplit
 	}
-	if absence == recovery.AbsenceNamed && h.addWithoutStoreLocked(member.ID, registration{membership: m}, recovery.Rejoin{Stage: recovery.StageRejoined}) {
+	if absence == recovery.AbsenceNamed && h.addWithoutStoreLocked(member.ID, codec.Registration{Membership: m}, recovery.Rejoin{Stage: recovery.StageRejoined}) {
 		pathNamedReplica.Record()
 	}
 	h.mutex.Unlock()
@@ -55,8 +56,8 @@ func (h *Host) createReplica(m membership) recovery.Absence {
 }
 
 // addWithoutStoreLocked adds a replica that its leader will send a snapshot, unless the node has or had it.
-func (h *Host) addWithoutStoreLocked(id keyspace.ReplicaID, record registration, rejoin recovery.Rejoin) (isAdded bool) {
-	shard := record.membership.ID
+func (h *Host) addWithoutStoreLocked(id keyspace.ReplicaID, record codec.Registration, rejoin recovery.Rejoin) (isAdded bool) {
+	shard := record.Membership.ID
 	if h.isClosed || h.replicas[shard] != nil || id <= h.tombstones[shard].id {
 		return false
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
+	"github.com/jorvik-market/jorvik/internal/replication/codec"
 )
 
 // applyCommitted applies the queued entries, unless a split or backpressure pauses that.
@@ -43,7 +44,7 @@ func (r *replica) applyEntry(entry *raftpb.Entry) bool {
 	if entry.GetType() != raftpb.EntryNormal {
 		return r.applyCommand(entry)
 	}
-	r.applied = getEntryID(entry)
+	r.applied = codec.GetEntryID(entry)
 	// An empty entry starts a leader's term.
 	if len(entry.Data) > 0 {
 		r.machine.Apply(entry.Data)
@@ -54,33 +55,33 @@ func (r *replica) applyEntry(entry *raftpb.Entry) bool {
 }
 
 func (r *replica) applyCommand(entry *raftpb.Entry) bool {
-	decoded, confChange, err := decodeCommand(entry)
+	decoded, confChange, err := codec.DecodeCommand(entry)
 	if err != nil {
 		r.markLost(fmt.Errorf("decode the command at index %d: %w", entry.GetIndex(), err))
 		return false
 	}
-	if decoded.kind == commandCheckpoint {
-		r.applied = getEntryID(entry)
+	if decoded.Kind == codec.CommandCheckpoint {
+		r.applied = codec.GetEntryID(entry)
 		r.requestCheckpoint(func() {})
 		return true
 	}
-	isForced := decoded.kind == commandForceMembers
-	if epoch := r.appliedMembership.Epoch + 1; decoded.membership.Epoch < epoch || decoded.membership.Epoch > epoch && !isForced {
+	isForced := decoded.Kind == codec.CommandForceMembers
+	if epoch := r.appliedMembership.Epoch + 1; decoded.Membership.Epoch < epoch || decoded.Membership.Epoch > epoch && !isForced {
 		panic(fmt.Sprintf("replica: shard %d applies epoch %d to epoch %d at index %d",
-			r.shard, decoded.membership.Epoch, r.appliedMembership.Epoch, entry.GetIndex()))
+			r.shard, decoded.Membership.Epoch, r.appliedMembership.Epoch, entry.GetIndex()))
 	}
 	// A forced membership has a narrower range if the operator has accepted the loss of a split entry.
-	if decoded.membership.Range != r.appliedMembership.Range {
+	if decoded.Membership.Range != r.appliedMembership.Range {
 		r.beginSplit(decoded)
 		return false
 	}
-	r.applied = getEntryID(entry)
+	r.applied = codec.GetEntryID(entry)
 	if isForced {
-		r.appliedMembership = decoded.membership
+		r.appliedMembership = decoded.Membership
 		r.restartRaft()
 		return false
 	}
-	r.applyMemberChange(decoded.membership, confChange)
+	r.applyMemberChange(decoded.Membership, confChange)
 	return r.node != nil
 }
 

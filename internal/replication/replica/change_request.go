@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/replication/codec"
 	"github.com/jorvik-market/jorvik/internal/replication/peer"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
@@ -166,7 +167,7 @@ func (r *replica) proposeLearner(c *pendingChange) error {
 	}
 	next.Replicas, next.NextReplicaID, next.NamedProcess = append(next.Replicas, learner), learner.ID+1, status.Process
 	c.stage = stageProposed
-	return r.proposeSingleChange(command{kind: commandChangeMembers, membership: next}, raftpb.ConfChangeAddLearnerNode, learner.ID)
+	return r.proposeSingleChange(codec.Command{Kind: codec.CommandChangeMembers, Membership: next}, raftpb.ConfChangeAddLearnerNode, learner.ID)
 }
 
 func (r *replica) proposeMemberChange(c *pendingChange, f *follower) error {
@@ -199,9 +200,9 @@ func (r *replica) proposeMemberChange(c *pendingChange, f *follower) error {
 		}
 	}
 	c.stage = stageProposed
-	proposed := command{kind: commandChangeMembers, membership: next}
+	proposed := codec.Command{Kind: codec.CommandChangeMembers, Membership: next}
 	if endsReplacement {
-		return r.proposeCommand(proposed, newJointExit(proposed))
+		return r.proposeCommand(proposed, codec.NewJointExit(proposed))
 	}
 	return r.proposeSingleChange(proposed, changeType, f.ID)
 }
@@ -245,12 +246,12 @@ func (r *replica) hasEveryCommit(member keyspace.Replica) bool {
 	return r.leadership.durableIndex >= commitIndex
 }
 
-func (r *replica) proposeSingleChange(c command, changeType raftpb.ConfChangeType, member keyspace.ReplicaID) error {
-	return r.proposeCommand(c, newConfChange(c, changeType, member))
+func (r *replica) proposeSingleChange(c codec.Command, changeType raftpb.ConfChangeType, member keyspace.ReplicaID) error {
+	return r.proposeCommand(c, codec.NewConfChange(c, changeType, member))
 }
 
 // proposeCommand takes the confChange that has c as its context.
-func (r *replica) proposeCommand(c command, confChange raftpb.ConfChangeI) error {
+func (r *replica) proposeCommand(c codec.Command, confChange raftpb.ConfChangeI) error {
 	err := r.node.ProposeConfChange(confChange)
 	if err != nil {
 		// Raft has already counted the command as pending, and would turn the next one into an empty entry.
@@ -259,6 +260,6 @@ func (r *replica) proposeCommand(c command, confChange raftpb.ConfChangeI) error
 	}
 	l := r.leadership
 	l.lastIndex++
-	l.urgentIndex, r.logged = l.lastIndex, c.membership.Descriptor
+	l.urgentIndex, r.logged = l.lastIndex, c.Membership.Descriptor
 	return nil
 }

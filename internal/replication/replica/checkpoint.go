@@ -70,18 +70,18 @@ func (r *replica) writeCheckpoint(done func()) {
 	var view storage.View
 	var size int64
 	r.runInBackground(func() (err error) {
-		checkpoint.State = record.encode()
+		checkpoint.State = record.Encode()
 		view, err = r.store.Commit(checkpoint)
 		size = r.store.Size()
 		return err
 	}, func(err error) {
 		defer done()
 		if err != nil {
-			r.handleStoreFailure(fmt.Errorf("checkpoint at index %d: %w", record.applied.Index, err))
+			r.handleStoreFailure(fmt.Errorf("checkpoint at index %d: %w", record.Applied.Index, err))
 			return
 		}
 		r.machine.FinishCheckpoint(view)
-		r.checkpoint = checkpointState{index: record.applied.Index, descriptor: record.membership.Descriptor, history: history}
+		r.checkpoint = checkpointState{index: record.Applied.Index, descriptor: record.Membership.Descriptor, history: history}
 		r.storeSize = size
 		r.measureBuffer()
 		checkpointSeconds.Observe((r.config.Runtime.Now() - startTime).Seconds())

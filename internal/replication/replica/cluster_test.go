@@ -20,6 +20,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
+	"github.com/jorvik-market/jorvik/internal/replication/codec"
 	"github.com/jorvik-market/jorvik/internal/replication/peer"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
@@ -358,8 +359,8 @@ func (c *cluster) partition(side ...*testNode) {
 
 // decodeRaftMessage returns nil if message is of another kind.
 func decodeRaftMessage(message simenv.Message) *raftpb.Message {
-	if e, _ := decode(message.Data, readEnvelope); message.Channel == transport.ChannelRaft {
-		m, _ := decode(e.body, readRaftMessage)
+	if e, _ := codec.Decode(message.Data, readEnvelope); message.Channel == transport.ChannelRaft {
+		m, _ := codec.Decode(e.body, readRaftMessage)
 		return &m.Message
 	}
 	return nil

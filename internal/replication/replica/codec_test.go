@@ -10,6 +10,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/wire"
+	"github.com/jorvik-market/jorvik/internal/replication/codec"
 	"github.com/jorvik-market/jorvik/internal/replication/peer"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 	"github.com/jorvik-market/jorvik/internal/replication/snapshot"
@@ -20,14 +21,14 @@ func TestDescriptorKeepsItsReplacement(t *testing.T) {
 	for id := range keyspace.ReplicaID(5) {
 		descriptor.Replicas = append(descriptor.Replicas, keyspace.Replica{ID: id + 1, Address: "a", IsLearner: id == 4})
 	}
-	decoded, err := decode(AppendDescriptor(nil, descriptor), ReadDescriptor)
+	decoded, err := codec.Decode(codec.AppendDescriptor(nil, descriptor), codec.ReadDescriptor)
 	require.NoError(t, err)
 	require.Equal(t, descriptor, decoded)
 	state := newConfState(decoded)
 	require.Equal(t, [][]uint64{{1, 3, 4}, {1, 2, 3}, {5}}, [][]uint64{state.Voters, state.VotersOutgoing, state.Learners})
 
 	descriptor.Replacement.OutgoingID = 9
-	_, err = decode(AppendDescriptor(nil, descriptor), ReadDescriptor)
+	_, err = codec.Decode(codec.AppendDescriptor(nil, descriptor), codec.ReadDescriptor)
 	require.Error(t, err, "the descriptor has an incoming voter and no outgoing one")
 }
 
@@ -49,10 +50,10 @@ func encodeRaftMessage(r route, message *raftpb.Message) []byte {
 func TestRaftMessageRoundTripAliasesInput(t *testing.T) {
 	expected, expectedRoute := newAppendMessage(), route{shard: 9, from: 1, to: 2}
 	encoded := encodeRaftMessage(expectedRoute, expected)
-	e, err := decode(encoded, readEnvelope)
+	e, err := codec.Decode(encoded, readEnvelope)
 	require.NoError(t, err)
 	require.Equal(t, expectedRoute, e.route)
-	actual, err := decode(e.body, readRaftMessage)
+	actual, err := codec.Decode(e.body, readRaftMessage)
 	require.NoError(t, err)
 	require.True(t, proto.Equal(expected, &actual.Message), "%v", &actual.Message)
 	require.Same(t, &encoded[len(encoded)-len("last")], &actual.Entries[1].Data[0])
@@ -62,17 +63,17 @@ func TestLocalRaftMessagesAreRefused(t *testing.T) {
 	for _, messageType := range []raftpb.MessageType{raftpb.MsgHup, raftpb.MsgProp, raftpb.MsgSnap, raftpb.MsgStorageApplyResp} {
 		message := newAppendMessage()
 		message.Type = &messageType
-		e, _ := decode(encodeRaftMessage(route{}, message), readEnvelope)
-		_, err := decode(e.body, readRaftMessage)
+		e, _ := codec.Decode(encodeRaftMessage(route{}, message), readEnvelope)
+		_, err := codec.Decode(e.body, readRaftMessage)
 		require.ErrorIs(t, err, wire.ErrMalformed, messageType)
 	}
 }
 
 // requireRoundTrip checks that whatever data decodes to survives encoding.
 func requireRoundTrip[T any](t *testing.T, data []byte, read func(*wire.Reader) T, encode func(T) []byte) {
-	expected, err := decode(data, read)
+	expected, err := codec.Decode(data, read)
 	if err == nil {
-		actual, err := decode(encode(expected), read)
+		actual, err := codec.Decode(encode(expected), read)
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
 	}
@@ -93,12 +94,15 @@ func FuzzDecoders(f *testing.F) {
 	f.Add(snapshot.AppendChunk(nil, snapshot.Chunk{Index: 3, Sequence: 4, Boundary: snapshot.EndsTransfer, Data: []byte("data")}))
 	f.Add(snapshot.AppendAck(nil, snapshot.Ack{Transfer: snapshot.TransferID{Term: 1, Attempt: 2}, IsAborted: true, Progress: []byte("progress")}))
 	for _, history := range []recovery.History{{}, {Log: recovery.Log{Start: entryID{Index: 1, Term: 1}, TermEnds: []entryID{m.Entry}}, IsTrimmed: true}} {
-		f.Add(stateRecord{m.Entry, m, []byte("state"), history}.encode())
-		f.Add(registration{true, true, true, 9, []keyspace.NodeID{5, 1 << 63}, 7, m, history}.encode())
+		f.Add(codec.StateRecord{Applied: m.Entry, Membership: m, MachineState: []byte("state"), History: history}.Encode())
+		f.Add(codec.Registration{
+			IsRemoved: true, IsCorrupt: true, MayBeRemoved: true, ForcedEpoch: 9, DeclaredNodes: []keyspace.NodeID{5, 1 << 63},
+			Parent: 7, Membership: m, History: history,
+		}.Encode())
 	}
-	f.Add(command{commandSplit, m, descriptor}.encode())
+	f.Add(codec.Command{Kind: codec.CommandSplit, Membership: m, Child: descriptor}.Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		_, _ = decode(data, readEnvelope)
+		_, _ = codec.Decode(data, readEnvelope)
 		requireRoundTrip(t, data, readRaftMessage, func(m *raftMessage) []byte {
 			return encodeRaftMessage(route{}, &m.Message)[peer.HeaderSize+4:]
 		})
@@ -113,16 +117,8 @@ func FuzzDecoders(f *testing.F) {
 		requireRoundTrip(t, data, readLogChunk, toEncoder(appendLogChunk))
 		requireRoundTrip(t, data, snapshot.ReadChunk, toEncoder(snapshot.AppendChunk))
 		requireRoundTrip(t, data, snapshot.ReadAck, toEncoder(snapshot.AppendAck))
-		requireRoundTrip(t, data, readStateRecord, stateRecord.encode)
-		requireRoundTrip(t, data, readRegistration, registration.encode)
-		requireRoundTrip(t, data, readCommand, command.encode)
+		requireRoundTrip(t, data, codec.ReadStateRecord, codec.StateRecord.Encode)
+		requireRoundTrip(t, data, codec.ReadRegistration, codec.Registration.Encode)
+		requireRoundTrip(t, data, codec.ReadCommand, codec.Command.Encode)
 	})
-}
-
-func TestTombstoneWithInitialRangesIsReadable(t *testing.T) {
-	m := membership{Descriptor: keyspace.Descriptor{ID: 2, Epoch: 5, NextReplicaID: 4, Range: keyspace.Range{End: 4}}, Entry: entryID{Index: 9, Term: 2}}
-	const parent, rangeCount, start, end, replicaID = 7, 1, 0, 8, 3
-	record, err := decode(appendMembership([]byte{registrationVersion, 1, 0, parent, rangeCount, start, end, replicaID}, m), readRegistration)
-	require.NoError(t, err)
-	require.Equal(t, registration{isRemoved: true, parent: parent, membership: m}.encode(), record.encode())
 }

@@ -60,7 +60,7 @@ func (h *Host) fetchCommitRecords() {
 	cache.waiting, cache.isFetching = nil, true
 	ranges := make([]keyspace.Range, len(requests))
 	for i, request := range requests {
-		ranges[i] = request.replica.registration.membership.Range
+		ranges[i] = request.replica.registration.Membership.Range
 	}
 	h.config.FetchCommitRecords(ranges, func(records recovery.CommitRecords, err error) {
 		h.loop.Post(func() {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/replication/codec"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
@@ -25,7 +26,7 @@ func startBesideOldCopyWithoutConfirmingPeer(t *testing.T) *cluster {
 	old := restored.copyDisk()
 	lagging := map[keyspace.ShardID]keyspace.Address{firstShard: c.nodes[2].Address(), idleShard: c.nodes[3].Address()}
 	c.Intercept(func(message simenv.Message) bool {
-		e, _ := decode(message.Data, readEnvelope)
+		e, _ := codec.Decode(message.Data, readEnvelope)
 		return getKind(message) != kindRaft || message.To != lagging[e.shard] && message.From != lagging[e.shard]
 	})
 	c.restartTogether(c.nodes...)

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/jorvik-market/jorvik/internal/replication/codec"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
@@ -127,8 +128,8 @@ func TestElectionBesideARunningVoterIsNoColdStart(t *testing.T) {
 		if getKind(message) != kindRaft || message.From != c.nodes[1].Address() {
 			return true
 		}
-		e, _ := decode(message.Data, readEnvelope)
-		body, _ := decode(e.body, readRaftMessage)
+		e, _ := codec.Decode(message.Data, readEnvelope)
+		body, _ := codec.Decode(e.body, readRaftMessage)
 		return body.GetType() != raftpb.MsgPreVote
 	})
 	c.restartBesideOldCopy(c.nodes[0])

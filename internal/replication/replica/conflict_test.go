@@ -8,6 +8,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
+	"github.com/jorvik-market/jorvik/internal/replication/codec"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
@@ -20,7 +21,7 @@ const (
 func (c *cluster) delayFirstShard(duration time.Duration) {
 	endTime := c.Now() + duration
 	c.Intercept(func(message simenv.Message) bool {
-		e, _ := decode(message.Data, readEnvelope)
+		e, _ := codec.Decode(message.Data, readEnvelope)
 		return getKind(message) == kindHeartbeat || e.shard != firstShard || c.Now() > endTime
 	})
 }

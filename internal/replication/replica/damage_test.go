@@ -8,6 +8,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
+	"github.com/jorvik-market/jorvik/internal/replication/codec"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
@@ -114,14 +115,14 @@ func TestOnlyALastingReadErrorLosesTheReplica(t *testing.T) {
 func TestStateRecordOfAnotherReplicaIsCorruption(t *testing.T) {
 	c := newCluster(t, clusterOptions{})
 	r := c.nodes[1].host.replicas[firstShard]
-	own := stateRecord{applied: r.applied, membership: r.copyMembership()}
+	own := codec.StateRecord{Applied: r.applied, Membership: r.copyMembership()}
 	require.NoError(t, r.checkStateRecord(own))
 
 	ofOtherShard := own
-	ofOtherShard.membership.ID++
+	ofOtherShard.Membership.ID++
 	require.ErrorIs(t, r.checkStateRecord(ofOtherShard), storage.ErrCorrupt)
-	ofOtherCluster := stateRecord{applied: r.applied, membership: r.copyMembership()}
-	ofOtherCluster.membership.Replicas[1].NodeID++
+	ofOtherCluster := codec.StateRecord{Applied: r.applied, Membership: r.copyMembership()}
+	ofOtherCluster.Membership.Replicas[1].NodeID++
 	require.ErrorIs(t, r.checkStateRecord(ofOtherCluster), storage.ErrCorrupt)
 }
 

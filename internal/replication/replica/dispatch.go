@@ -3,13 +3,14 @@ package replica
 import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/wire"
+	"github.com/jorvik-market/jorvik/internal/replication/codec"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 	"github.com/jorvik-market/jorvik/internal/replication/snapshot"
 )
 
 // receiveMessage is the network handler of all three channels.
 func (h *Host) receiveMessage(from keyspace.Address, message []byte) {
-	e, err := decode(message, readEnvelope)
+	e, err := codec.Decode(message, readEnvelope)
 	e.address = from
 	switch {
 	case err != nil || e.FromProcess == 0:
@@ -47,7 +48,7 @@ func (h *Host) dispatchMessage(e envelope, deliver func(*replica)) {
 	case e.kind == kindLogRequest:
 		handleBody(e, readLogChunk, func(request logChunk) { h.serveRetainedLog(e.getSender(), e.route, request) })
 	case e.to <= removed.id:
-		h.replyGone(e.getSender(), e.kind, e.route, removed.membership, historyMetadata{History: removed.history})
+		h.replyGone(e.getSender(), e.kind, e.route, removed.Membership, historyMetadata{History: removed.History})
 	case r != nil && e.to < r.id:
 		h.postToReplica(e.shard, func(r *replica) { r.replyGone(e.getSender(), e.kind, e.route) })
 	default:
@@ -58,7 +59,7 @@ func (h *Host) dispatchMessage(e envelope, deliver func(*replica)) {
 // replyGone answers a request, but never a reply, to a replica that is removed or lost.
 func (h *Host) replyGone(sender keyspace.Replica, kind messageKind, request route, m membership, e historyMetadata) {
 	if kind == kindRaft || kind == kindRejoinRequest || kind == kindChunk {
-		h.send(sender, appendHistoryMetadata(appendMembership(newMessage(kindGone, request.reverse(), 0), m), e))
+		h.send(sender, appendHistoryMetadata(codec.AppendMembership(newMessage(kindGone, request.reverse(), 0), m), e))
 	}
 }
 
@@ -97,7 +98,7 @@ func (r *replica) receiveMessage(e envelope) {
 	case kindLogChunk:
 		handleBody(e, readLogChunk, r.receiveLogChunk)
 	case kindSplitChild:
-		handleBodyWithHistory(e, readMembership, func(child membership, attached historyMetadata) {
+		handleBodyWithHistory(e, codec.ReadMembership, func(child membership, attached historyMetadata) {
 			if child.ID != r.shard {
 				r.createChildWithoutStore(child, attached, r.startChildRejoin(child))
 			}
@@ -107,9 +108,9 @@ func (r *replica) receiveMessage(e envelope) {
 	case kindDamageReport:
 		r.receiveDamageReport(sender.ID)
 	case kindGone:
-		handleBodyWithHistory(e, readMembership, func(m membership, attached historyMetadata) { r.receiveGone(sender, m, attached) })
+		handleBodyWithHistory(e, codec.ReadMembership, func(m membership, attached historyMetadata) { r.receiveGone(sender, m, attached) })
 	case kindMembership:
-		handleBodyWithHistory(e, readMembership, func(m membership, attached historyMetadata) { r.receiveMembership(sender, m, attached) })
+		handleBodyWithHistory(e, codec.ReadMembership, func(m membership, attached historyMetadata) { r.receiveMembership(sender, m, attached) })
 	case kindChunk:
 		handleBody(e, snapshot.ReadChunk, func(chunk snapshot.Chunk) { r.receiveChunk(sender, chunk) })
 	case kindChunkAck:
@@ -121,7 +122,7 @@ func (r *replica) receiveMessage(e envelope) {
 }
 
 func handleBody[T any](e envelope, read func(*wire.Reader) T, handle func(T)) {
-	body, err := decode(e.body, read)
+	body, err := codec.Decode(e.body, read)
 	if err != nil {
 		malformedMessages.Inc()
 		return

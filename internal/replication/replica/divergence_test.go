@@ -11,6 +11,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
+	"github.com/jorvik-market/jorvik/internal/replication/codec"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
@@ -235,7 +236,7 @@ func TestMisplacedStoreIsLost(t *testing.T) {
 			}
 			n.Kill()
 			require.NoError(c.t, createEmptyStore(storage.NewMemoryEngine(n.Disk().FS()), n.getFirstStoreDirectory(), n.host.getStoreOwner(firstShard, 1),
-				stateRecord{applied: entry, membership: membership{Descriptor: foreign, Entry: entry}}))
+				codec.StateRecord{Applied: entry, Membership: membership{Descriptor: foreign, Entry: entry}}))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

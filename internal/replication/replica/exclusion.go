@@ -2,7 +2,7 @@ package replica
 
 // isRemovedBy is false for a removal that this replica has undone as the survivor of a later recovery.
 func (r *replica) isRemovedBy(m membership) bool {
-	return m.HasRemoved(r.id) && m.Epoch >= r.registration.forcedEpoch
+	return m.HasRemoved(r.id) && m.Epoch >= r.registration.ForcedEpoch
 }
 
 // isExcluded holds in phaseExcluded, and while such a replica's store is being opened or a recovery has stopped it.

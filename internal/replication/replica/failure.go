@@ -7,6 +7,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
+	"github.com/jorvik-market/jorvik/internal/replication/codec"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
@@ -75,14 +76,14 @@ func (r *replica) markLost(err error) {
 
 // checkStateRecord refuses the store of another replica, or of another history than the log's. A store of format
 // version 1 has no other proof of its owner than its membership, so one that has removed this replica is refused too.
-func (r *replica) checkStateRecord(record stateRecord) error {
-	m := record.membership
+func (r *replica) checkStateRecord(record codec.StateRecord) error {
+	m := record.Membership
 	member, _ := m.FindMember(r.id)
 	isListed := member.NodeID == r.config.NodeID || m.HasRemoved(r.id) && !r.isRemovedBy(m)
-	if record.applied.Index > 0 && (m.ID != r.shard || !isListed) {
+	if record.Applied.Index > 0 && (m.ID != r.shard || !isListed) {
 		return fmt.Errorf("%w: %s holds shard %d with members %v", storage.ErrCorrupt, r.host.getStoreDirectory(r.shard, r.id), m.ID, m.Replicas)
 	}
-	if record.getHistory().Compare(r.getHistory()) == recovery.RelationDiverged {
+	if record.GetHistory().Compare(r.getHistory()) == recovery.RelationDiverged {
 		return fmt.Errorf("%w: the commits in %s contradict those of the Raft log", storage.ErrCorrupt, r.host.getStoreDirectory(r.shard, r.id))
 	}
 	return nil

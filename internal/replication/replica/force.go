@@ -11,6 +11,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
+	"github.com/jorvik-market/jorvik/internal/replication/codec"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
@@ -100,7 +101,7 @@ func (r *replica) verifyFiles(checkpointIndex uint64) error {
 		return err
 	}
 	loaded.view.Release()
-	if index := loaded.record.applied.Index; index < checkpointIndex {
+	if index := loaded.record.Applied.Index; index < checkpointIndex {
 		return fmt.Errorf("%w: %s has the checkpoint at index %d, expected %d", storage.ErrCorrupt, directory, index, checkpointIndex)
 	}
 	return verifyStore(store)
@@ -151,11 +152,11 @@ func (r *replica) writeForcedEntry(force *pendingForce, finish func()) {
 		Entries:     append(entries, newForcedEntry(next, keyspace.Descriptor{})),
 		HardState:   &raftpb.HardState{Term: &next.Entry.Term, Vote: new(uint64(r.id)), Commit: &next.Entry.Index},
 	}
-	if r.registration.isCorrupt {
+	if r.registration.IsCorrupt {
 		pathRepairedSurvivor.Record()
 	}
-	r.registration.isCorrupt, r.registration.forcedEpoch = false, next.Epoch
-	write.Metadata = r.registration.encode()
+	r.registration.IsCorrupt, r.registration.ForcedEpoch = false, next.Epoch
+	write.Metadata = r.registration.Encode()
 	pathMembershipForced.Record()
 	r.verificationExpiry = 0
 	r.logger.Warn("forcing a new membership, because voters are lost or damaged", "epoch", next.Epoch, "members", next.Replicas, "former_members", former.Replicas)
@@ -177,7 +178,7 @@ func (r *replica) writeForcedEntry(force *pendingForce, finish func()) {
 
 func newForcedEntry(m membership, child keyspace.Descriptor) *raftpb.Entry {
 	// A message without required fields always marshals.
-	data, _ := proto.Marshal(newConfChange(command{kind: commandForceMembers, membership: m, child: child}, raftpb.ConfChangeUpdateNode, 0))
+	data, _ := proto.Marshal(codec.NewConfChange(codec.Command{Kind: codec.CommandForceMembers, Membership: m, Child: child}, raftpb.ConfChangeUpdateNode, 0))
 	return &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Term: &m.Entry.Term, Index: &m.Entry.Index, Data: data}
 }
 

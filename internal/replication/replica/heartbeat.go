@@ -2,6 +2,7 @@ package replica
 
 import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/replication/codec"
 	"github.com/jorvik-market/jorvik/internal/replication/peer"
 )
 
@@ -37,7 +38,7 @@ func (h *Host) sendHeartbeats() {
 
 func (h *Host) receiveHeartbeat(e envelope) {
 	payload, err := h.peers.ReceiveHeartbeat(e.address, e.Header, e.body)
-	claims, claimsErr := decode(payload, readClaims)
+	claims, claimsErr := codec.Decode(payload, readClaims)
 	if err != nil || claimsErr != nil {
 		malformedMessages.Inc()
 		return

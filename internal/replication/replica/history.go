@@ -2,6 +2,7 @@ package replica
 
 import (
 	"github.com/jorvik-market/jorvik/internal/base/wire"
+	"github.com/jorvik-market/jorvik/internal/replication/codec"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
@@ -14,23 +15,15 @@ const (
 
 type historyMetadata = recovery.HistoryMetadata
 
-func appendHistory(buffer []byte, h recovery.History) []byte {
-	return wire.AppendBool(appendList(appendEntryID(buffer, h.Start), h.TermEnds, appendEntryID), h.IsTrimmed)
-}
-
-func readHistory(reader *wire.Reader) recovery.History {
-	return recovery.History{Log: recovery.Log{Start: readEntryID(reader), TermEnds: readList(reader, readEntryID)}, IsTrimmed: reader.Byte() != 0}
-}
-
 func appendHistoryMetadata(message []byte, e historyMetadata) []byte {
-	message = wire.AppendBool(wire.AppendBool(appendHistory(message, e.History), e.IsConfirmed), e.IsRelayed)
+	message = wire.AppendBool(wire.AppendBool(codec.AppendHistory(message, e.History), e.IsConfirmed), e.IsRelayed)
 	return wire.AppendBool(wire.AppendBool(wire.AppendBool(message, e.HasConflict), e.HasKnownLeader), e.HasMissedColdStart)
 }
 
 func readHistoryMetadata(reader *wire.Reader) historyMetadata {
 	readBool := func() bool { return reader.Byte() != 0 }
 	return historyMetadata{
-		History: readHistory(reader), IsConfirmed: readBool(), IsRelayed: readBool(),
+		History: codec.ReadHistory(reader), IsConfirmed: readBool(), IsRelayed: readBool(),
 		HasConflict: readBool(), HasKnownLeader: readBool(), HasMissedColdStart: readBool(),
 	}
 }
@@ -78,6 +71,6 @@ func (r *replica) getHistoryMetadata() historyMetadata {
 }
 
 // newStateRecord returns the record of a checkpoint at applied.
-func (r *replica) newStateRecord(applied entryID, m membership, machineState []byte) stateRecord {
-	return stateRecord{applied: applied, membership: m, machineState: machineState, history: r.getHistoryThrough(applied.Index)}
+func (r *replica) newStateRecord(applied entryID, m membership, machineState []byte) codec.StateRecord {
+	return codec.StateRecord{Applied: applied, Membership: m, MachineState: machineState, History: r.getHistoryThrough(applied.Index)}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
 	"github.com/jorvik-market/jorvik/internal/network/health"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
+	"github.com/jorvik-market/jorvik/internal/replication/codec"
 	"github.com/jorvik-market/jorvik/internal/replication/peer"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 	"github.com/jorvik-market/jorvik/internal/replication/snapshot"
@@ -113,9 +114,9 @@ func (h *Host) Bootstrap(descriptor keyspace.Descriptor, done func(error)) {
 	}
 	// The log starts after index 1, so a member without a store needs a snapshot.
 	first := entryID{Index: 1, Term: 1}
-	record := stateRecord{applied: first, membership: membership{Descriptor: descriptor, Entry: first}}
+	record := codec.StateRecord{Applied: first, Membership: membership{Descriptor: descriptor, Entry: first}}
 	h.initializeReplica(initialization{
-		registration: registration{membership: record.membership}, id: member.ID, preferredLeader: descriptor.Replicas[0].ID,
+		Registration: codec.Registration{Membership: record.Membership}, id: member.ID, preferredLeader: descriptor.Replicas[0].ID,
 		createStore: func(directory string) error {
 			return createEmptyStore(h.config.Engine, directory, h.getStoreOwner(descriptor.ID, member.ID), record)
 		},

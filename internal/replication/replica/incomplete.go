@@ -24,7 +24,7 @@ func (r *replica) alignLog(applied entryID) error {
 	pathReplicaLost.Record()
 	r.logger.Error("the replica's data is unusable; waiting to be rebuilt from its peers, and keeping the entries before the damage", "error", cause)
 	r.log.RevertTo(applied)
-	r.registration.isCorrupt, r.commitIndex = true, 0
+	r.registration.IsCorrupt, r.commitIndex = true, 0
 	r.rejoin.Restart(recovery.ExemptVoter{})
 	r.retainFragments(applied)
 	return nil

@@ -7,6 +7,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
+	"github.com/jorvik-market/jorvik/internal/replication/codec"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
@@ -65,7 +66,7 @@ func (r *replica) register(rejoin recovery.Rejoin) {
 	}
 	r.isNew, r.rejoin.Rejoin = true, rejoin
 	r.operations.enqueue(func(finish func()) {
-		r.awaitLog(raftlog.Write{Metadata: r.registration.encode()}, func(bool) { finish() })
+		r.awaitLog(raftlog.Write{Metadata: r.registration.Encode()}, func(bool) { finish() })
 	})
 }
 
@@ -79,10 +80,10 @@ func (r *replica) initialize(request initialization) {
 		switch {
 		case r.phase == phaseClosed:
 			complete(ErrClosed)
-		case r.removeForChild(request.membership):
+		case r.removeForChild(request.Membership):
 			r.host.loop.After(r.config.HeartbeatInterval, func() { r.host.initializeReplica(request) })
 			finish()
-		case r.id == request.id && r.phase == phaseLost && r.registration.parent != 0 && r.registration.membership.Entry == request.membership.Entry:
+		case r.id == request.id && r.phase == phaseLost && r.registration.Parent != 0 && r.registration.Membership.Entry == request.Membership.Entry:
 			r.keepSplitRows(request, complete)
 		case r.id != request.id || r.isTerminated() || r.isInitialized():
 			pathInitializationSkipped.Record()
@@ -109,7 +110,7 @@ func (r *replica) reopen() {
 
 // loadedStore is the content of a store, on its way from the background to the loop.
 type loadedStore struct {
-	record stateRecord
+	record codec.StateRecord
 	view   storage.View
 	size   int64
 }
@@ -125,7 +126,7 @@ func (r *replica) replaceStore(replace func(directory string) error, done func(e
 	var replaceErr error
 	// A second read directly after the survivor's could outlast verificationLifetime, and no recovery would ever finish.
 	// An incomplete log says nothing of the store.
-	needsVerification := r.registration.isCorrupt && !r.log.IsIncomplete() && (replace != nil || r.config.Runtime.Now() >= r.verificationExpiry)
+	needsVerification := r.registration.IsCorrupt && !r.log.IsIncomplete() && (replace != nil || r.config.Runtime.Now() >= r.verificationExpiry)
 	r.runInBackground(func() (err error) {
 		r.closeStore()
 		directory := r.host.getStoreDirectory(r.shard, r.id)
@@ -179,11 +180,11 @@ func loadStore(store storage.Store) (loadedStore, error) {
 	if state == nil {
 		return loaded, nil
 	}
-	if loaded.record, err = decode(state, readStateRecord); err != nil {
+	if loaded.record, err = codec.Decode(state, codec.ReadStateRecord); err != nil {
 		view.Release()
 		return loadedStore{}, fmt.Errorf("%w: state record: %w", storage.ErrCorrupt, err)
 	}
-	if err := store.CheckRange(loaded.record.membership.Range); err != nil {
+	if err := store.CheckRange(loaded.record.Membership.Range); err != nil {
 		view.Release()
 		return loadedStore{}, err
 	}
@@ -197,7 +198,7 @@ func (r *replica) finishLoad(loaded loadedStore) error {
 	}
 	err := r.checkStateRecord(loaded.record)
 	if err == nil {
-		err = r.alignLog(loaded.record.applied)
+		err = r.alignLog(loaded.record.Applied)
 	}
 	if err != nil {
 		loaded.view.Release()
@@ -205,7 +206,7 @@ func (r *replica) finishLoad(loaded loadedStore) error {
 	}
 	if r.phase = phaseLoaded; r.log.IsIncomplete() {
 		r.phase = phaseRepaired
-	} else if r.registration.isCorrupt {
+	} else if r.registration.IsCorrupt {
 		pathStoreRepaired.Record()
 		r.logger.Warn("a store that was damaged is readable; it is rebuilt from its peers, unless the shard needs it to recover")
 		r.phase = phaseRepaired
@@ -226,14 +227,14 @@ func (r *replica) finishLoad(loaded loadedStore) error {
 
 // openMachine continues from a checkpoint, and takes over its view.
 func (r *replica) openMachine(loaded loadedStore) error {
-	r.applied, r.appliedMembership, r.storeSize = loaded.record.applied, loaded.record.membership, loaded.size
-	r.checkpoint = checkpointState{index: r.applied.Index, descriptor: r.appliedMembership.Descriptor, history: loaded.record.getHistory()}
+	r.applied, r.appliedMembership, r.storeSize = loaded.record.Applied, loaded.record.Membership, loaded.size
+	r.checkpoint = checkpointState{index: r.applied.Index, descriptor: r.appliedMembership.Descriptor, history: loaded.record.GetHistory()}
 	if !r.isInitialized() {
 		loaded.view.Release()
 		return nil
 	}
 	r.machineGroup = &machineGroup{replica: r}
-	machine, err := r.config.OpenMachine(r.machineGroup, loaded.record.machineState, loaded.view)
+	machine, err := r.config.OpenMachine(r.machineGroup, loaded.record.MachineState, loaded.view)
 	if err != nil {
 		return fmt.Errorf("%w: open the state machine: %w", storage.ErrCorrupt, err)
 	}
@@ -274,15 +275,15 @@ func (r *replica) releaseResources() {
 func (r *replica) remove() {
 	pathReplicaRemoved.Record()
 	r.logger.Info("deleting the removed replica", "epoch", r.membership.Epoch)
-	r.tombstone = registration{
-		isRemoved: true, isCorrupt: r.isCorrupt(), membership: r.membership,
-		history: r.getHistoryMetadata().History.TrimTerms(maxTombstoneTerms),
+	r.tombstone = codec.Registration{
+		IsRemoved: true, IsCorrupt: r.isCorrupt(), Membership: r.membership,
+		History: r.getHistoryMetadata().History.TrimTerms(maxTombstoneTerms),
 	}
 	r.stopRaft(phaseRemoved)
 	r.releaseResources()
 	r.operations.enqueue(func(finish func()) {
-		write := raftlog.Write{Metadata: r.tombstone.encode()}
-		if !r.tombstone.isCorrupt {
+		write := raftlog.Write{Metadata: r.tombstone.Encode()}
+		if !r.tombstone.IsCorrupt {
 			write.Reset = &entryID{}
 		}
 		r.awaitTombstone(write, func(isDurable bool) {

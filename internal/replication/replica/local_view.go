@@ -10,9 +10,9 @@ import (
 type localView struct{ r *replica }
 
 func (r *replica) newHistoryTracker() *recovery.HistoryTracker {
-	first := r.registration.membership
+	first := r.registration.Membership
 	config := recovery.TrackerConfig{Local: localView{r}, ID: r.id, Address: r.config.Network.LocalAddress(), FirstEpoch: first.Epoch}
-	if r.registration.parent != 0 {
+	if r.registration.Parent != 0 {
 		config.SplitEntry = first.Entry
 	}
 	return recovery.NewHistoryTracker(config)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
+	"github.com/jorvik-market/jorvik/internal/replication/codec"
 )
 
 // verifyLog refuses a Raft log whose registrations cannot be this node's. It runs
@@ -44,7 +45,7 @@ func (c *Config) verifyRegistration(id raftlog.GroupID, group *raftlog.Group) er
 	if id.Shard == 0 {
 		return nil
 	}
-	record, err := decode(group.Metadata(), readRegistration)
+	record, err := codec.Decode(group.Metadata(), codec.ReadRegistration)
 	if err != nil {
 		cause := group.CheckIntegrity()
 		if cause == nil {
@@ -52,7 +53,7 @@ func (c *Config) verifyRegistration(id raftlog.GroupID, group *raftlog.Group) er
 		}
 		return fmt.Errorf("read the registration of replica %d of shard %d: %w", id.Replica, id.Shard, cause)
 	}
-	if member, isMember := record.membership.FindMember(id.Replica); isMember && member.NodeID != c.NodeID {
+	if member, isMember := record.Membership.FindMember(id.Replica); isMember && member.NodeID != c.NodeID {
 		return fmt.Errorf("%w: it registers replica %d of shard %d for node %d at %s, but this is node %d",
 			raftlog.ErrForeign, id.Replica, id.Shard, member.NodeID, member.Address, c.NodeID)
 	}
@@ -62,7 +63,7 @@ func (c *Config) verifyRegistration(id raftlog.GroupID, group *raftlog.Group) er
 // hasPeers reports whether any registration in log shows a cluster of several servers.
 func hasPeers(log *raftlog.Log) bool {
 	return slices.ContainsFunc(log.ListGroups(), func(id raftlog.GroupID) bool {
-		stored, err := decode(log.OpenGroup(id).Metadata(), readRegistration)
-		return err == nil && (stored.isRemoved || len(stored.membership.Replicas) != 1)
+		stored, err := codec.Decode(log.OpenGroup(id).Metadata(), codec.ReadRegistration)
+		return err == nil && (stored.IsRemoved || len(stored.Membership.Replicas) != 1)
 	})
 }

@@ -4,12 +4,13 @@ import (
 	"maps"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/replication/codec"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
 // sendMembership lets member's node create it, or delete it if it was removed.
 func (r *replica) sendMembership(member keyspace.Replica) {
-	r.host.send(member, appendHistoryMetadata(appendMembership(r.newMessage(kindMembership, member.ID, 0), r.membership), r.getHistoryMetadata()))
+	r.host.send(member, appendHistoryMetadata(codec.AppendMembership(r.newMessage(kindMembership, member.ID, 0), r.membership), r.getHistoryMetadata()))
 }
 
 func (r *replica) requestMembership(members ...keyspace.Replica) {
@@ -109,7 +110,7 @@ func (r *replica) dropReportedMembership(reason string) {
 		r.droppedEpoch = r.membership.Epoch
 		r.logger.Warn("dropping a reported membership", "reason", reason, "epoch", r.membership.Epoch)
 	}
-	if r.membership = r.registration.membership; r.isInitialized() {
+	if r.membership = r.registration.Membership; r.isInitialized() {
 		r.membership = r.appliedMembership
 	}
 	r.histories.DropReportedHistory()

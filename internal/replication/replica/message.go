@@ -6,6 +6,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/wire"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
+	"github.com/jorvik-market/jorvik/internal/replication/codec"
 	"github.com/jorvik-market/jorvik/internal/replication/peer"
 )
 
@@ -50,7 +51,7 @@ type route struct {
 func (r route) reverse() route { return route{r.shard, r.to, r.from} }
 
 func appendRoute(buffer []byte, r route) []byte {
-	return appendUvarints(buffer, uint64(r.shard), uint64(r.from), uint64(r.to))
+	return codec.AppendUvarints(buffer, uint64(r.shard), uint64(r.from), uint64(r.to))
 }
 
 func readRoute(reader *wire.Reader) route {
@@ -97,7 +98,7 @@ type leaderClaim struct {
 }
 
 func appendClaim(buffer []byte, c leaderClaim) []byte {
-	return appendUvarints(appendRoute(buffer, c.route), c.term, c.commitIndex, c.retainedIndex)
+	return codec.AppendUvarints(appendRoute(buffer, c.route), c.term, c.commitIndex, c.retainedIndex)
 }
 
 // readClaims reads the payload of a heartbeat.

@@ -75,5 +75,5 @@ func TestCommandDoesNotContinueFromANodeThatAnEarlierOneHasDeclared(t *testing.T
 	survivor.start()
 	c.writeMany(positionCount)
 	c.waitForConvergence()
-	require.Empty(t, recorder.host.replicas[firstShard].registration.declaredNodes)
+	require.Empty(t, recorder.host.replicas[firstShard].registration.DeclaredNodes)
 }

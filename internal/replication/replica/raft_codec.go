@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/jorvik-market/jorvik/internal/base/wire"
+	"github.com/jorvik-market/jorvik/internal/replication/codec"
 )
 
 const (
@@ -29,7 +30,7 @@ func (e *raftEncoder) encode(r route, message *raftpb.Message) (parts [][]byte) 
 	size := maxEnvelopeSize + maxRaftHeaderSize + len(message.Context) + len(message.Entries)*maxEntryHeaderSize
 	e.fields = slices.Grow(e.fields[:0], size)
 	fields := wire.AppendBool(append(appendEnvelope(e.fields, kindRaft, r), byte(message.GetType())), message.GetReject())
-	fields = appendUvarints(fields, message.GetTerm(), message.GetLogTerm(), message.GetIndex(), message.GetCommit(), message.GetRejectHint())
+	fields = codec.AppendUvarints(fields, message.GetTerm(), message.GetLogTerm(), message.GetIndex(), message.GetCommit(), message.GetRejectHint())
 	fields = wire.AppendUvarint(wire.AppendBytes(fields, message.Context), len(message.Entries))
 	clear(e.parts)
 	e.parts = append(e.parts[:0], fields)
@@ -41,11 +42,11 @@ func (e *raftEncoder) encode(r route, message *raftpb.Message) (parts [][]byte) 
 }
 
 func appendEntryHeader(buffer []byte, entry *raftpb.Entry) []byte {
-	return appendUvarints(append(buffer, byte(entry.GetType())), entry.GetTerm(), uint64(len(entry.Data)))
+	return codec.AppendUvarints(append(buffer, byte(entry.GetType())), entry.GetTerm(), uint64(len(entry.Data)))
 }
 
 func appendEntries(buffer []byte, entries []*raftpb.Entry) []byte {
-	return appendList(buffer, entries, func(buffer []byte, entry *raftpb.Entry) []byte {
+	return codec.AppendList(buffer, entries, func(buffer []byte, entry *raftpb.Entry) []byte {
 		return append(appendEntryHeader(buffer, entry), entry.Data...)
 	})
 }

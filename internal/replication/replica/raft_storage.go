@@ -11,6 +11,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
+	"github.com/jorvik-market/jorvik/internal/replication/codec"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
@@ -162,12 +163,12 @@ func (s *raftStorage) listMemberships(appliedIndex uint64) ([]membership, error)
 		if err != nil {
 			return nil, err
 		}
-		decoded, _, err := decodeCommand(entries[0])
+		decoded, _, err := codec.DecodeCommand(entries[0])
 		if err != nil {
 			return nil, fmt.Errorf("%w: command at index %d: %w", storage.ErrCorrupt, index, err)
 		}
-		if decoded.kind != commandCheckpoint {
-			memberships = append(memberships, decoded.membership)
+		if decoded.Kind != codec.CommandCheckpoint {
+			memberships = append(memberships, decoded.Membership)
 		}
 	}
 	return memberships, nil

@@ -4,20 +4,21 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/jorvik-market/jorvik/internal/base/wire"
+	"github.com/jorvik-market/jorvik/internal/replication/codec"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
 func appendRejoinResponse(buffer []byte, response recovery.RejoinResponse) []byte {
-	buffer = appendUvarints(buffer, response.Sequence, response.Term)
-	buffer = appendEntryID(appendEntryID(appendEntryID(buffer, response.LastEntry), response.Commit), response.MatchEntry)
-	return appendList(appendMembership(buffer, response.Membership), response.Pending, AppendDescriptor)
+	buffer = codec.AppendUvarints(buffer, response.Sequence, response.Term)
+	buffer = codec.AppendEntryID(codec.AppendEntryID(codec.AppendEntryID(buffer, response.LastEntry), response.Commit), response.MatchEntry)
+	return codec.AppendList(codec.AppendMembership(buffer, response.Membership), response.Pending, codec.AppendDescriptor)
 }
 
 func readRejoinResponse(reader *wire.Reader) recovery.RejoinResponse {
 	return recovery.RejoinResponse{
 		Sequence: reader.Uvarint(), Term: reader.Uvarint(),
-		LastEntry: readEntryID(reader), Commit: readEntryID(reader), MatchEntry: readEntryID(reader),
-		Membership: readMembership(reader), Pending: readList(reader, ReadDescriptor),
+		LastEntry: codec.ReadEntryID(reader), Commit: codec.ReadEntryID(reader), MatchEntry: codec.ReadEntryID(reader),
+		Membership: codec.ReadMembership(reader), Pending: codec.ReadList(reader, codec.ReadDescriptor),
 	}
 }
 
@@ -28,7 +29,7 @@ type logChunk struct {
 }
 
 func appendLogChunk(buffer []byte, chunk logChunk) []byte {
-	return appendEntries(appendUvarints(buffer, chunk.token, chunk.firstIndex), chunk.entries)
+	return appendEntries(codec.AppendUvarints(buffer, chunk.token, chunk.firstIndex), chunk.entries)
 }
 
 func readLogChunk(reader *wire.Reader) logChunk {

@@ -10,6 +10,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
+	"github.com/jorvik-market/jorvik/internal/replication/codec"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
@@ -23,12 +24,12 @@ var declarationsGroupID = raftlog.GroupID{}
 // that ID or a lower one is created again.
 type tombstone struct {
 	id keyspace.ReplicaID
-	registration
+	codec.Registration
 }
 
 type storedReplica struct {
 	id           keyspace.ReplicaID
-	registration registration
+	registration codec.Registration
 }
 
 func (h *Host) getStoresDirectory() string { return h.config.FS.PathJoin(h.config.Directory, "stores") }
@@ -49,11 +50,11 @@ func (h *Host) recoverRegistry() (stored []storedReplica, err error) {
 			h.log.OpenGroup(id).Drop(nil)
 			continue
 		}
-		record, err := decode(metadata, readRegistration)
+		record, err := codec.Decode(metadata, codec.ReadRegistration)
 		if err != nil {
 			return nil, fmt.Errorf("read the registration of replica %d of shard %d: %w", id.Replica, id.Shard, err)
 		}
-		if !record.isRemoved {
+		if !record.IsRemoved {
 			stored = append(stored, storedReplica{id.Replica, record})
 			continue
 		}
@@ -62,7 +63,7 @@ func (h *Host) recoverRegistry() (stored []storedReplica, err error) {
 	}
 	h.loadRetiredStores()
 	for i := range stored {
-		stored[i].registration.parent = cmp.Or(stored[i].registration.parent, findParent(stored[i], stored))
+		stored[i].registration.Parent = cmp.Or(stored[i].registration.Parent, findParent(stored[i], stored))
 	}
 	return stored, nil
 }
@@ -71,9 +72,9 @@ func (h *Host) recoverRegistry() (stored []storedReplica, err error) {
 // Every other replica is one of the cluster's first, or was created by a named process.
 func findParent(child storedReplica, stored []storedReplica) keyspace.ShardID {
 	var parent keyspace.Descriptor
-	first := child.registration.membership
+	first := child.registration.Membership
 	for _, other := range stored {
-		m := other.registration.membership
+		m := other.registration.Membership
 		if first.NamedProcess == 0 && other.id == child.id && m.Range.Overlaps(first.Range) && parent.Epoch < m.Epoch && m.Epoch < first.Epoch {
 			parent = m.Descriptor
 		}
@@ -98,7 +99,7 @@ func (h *Host) startStoredReplicas(stored []storedReplica) {
 	}
 }
 
-func (h *Host) addReplicaLocked(id keyspace.ReplicaID, record registration) *replica {
+func (h *Host) addReplicaLocked(id keyspace.ReplicaID, record codec.Registration) *replica {
 	r := newReplica(h, id, record)
 	h.replicas[r.shard] = r
 	h.sortReplicasLocked()
@@ -153,7 +154,7 @@ func (h *Host) notifyReplicasLocked(task func(*replica)) {
 
 // initialization gives a replica its first store, from Bootstrap or a split.
 type initialization struct {
-	registration
+	codec.Registration
 	id              keyspace.ReplicaID
 	preferredLeader keyspace.ReplicaID
 	rejoin          recovery.Rejoin
@@ -166,14 +167,14 @@ type initialization struct {
 func (h *Host) initializeReplica(request initialization) {
 	var err error
 	h.mutex.Lock()
-	r := h.replicas[request.membership.ID]
+	r := h.replicas[request.Membership.ID]
 	switch {
 	case h.isClosed:
 		r, err = nil, ErrClosed
 	case r != nil:
 		r.loop.Post(func() { r.initialize(request) })
-	case request.id > h.tombstones[request.membership.ID].id:
-		r = h.addReplicaLocked(request.id, request.registration)
+	case request.id > h.tombstones[request.Membership.ID].id:
+		r = h.addReplicaLocked(request.id, request.Registration)
 		r.loop.Post(func() {
 			r.register(request.rejoin)
 			r.initialize(request)
@@ -185,12 +186,12 @@ func (h *Host) initializeReplica(request initialization) {
 	}
 }
 
-func createEmptyStore(engine storage.Engine, directory string, owner storage.Owner, record stateRecord) error {
+func createEmptyStore(engine storage.Engine, directory string, owner storage.Owner, record codec.StateRecord) error {
 	store, err := engine.Open(directory, owner)
 	if err != nil {
 		return err
 	}
-	view, err := store.Commit(storage.Checkpoint{State: record.encode()})
+	view, err := store.Commit(storage.Checkpoint{State: record.Encode()})
 	if err == nil {
 		view.Release()
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
+	"github.com/jorvik-market/jorvik/internal/replication/codec"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
@@ -59,7 +60,7 @@ func (r *replica) sendRejoinRequests(members []keyspace.Replica) {
 	for _, member := range members {
 		if member.ID != r.id {
 			// A new identity at the address replies too: it may know a newer membership.
-			r.host.send(keyspace.Replica{Address: member.Address}, appendUvarints(r.newMessage(kindRejoinRequest, member.ID, 0), sequence))
+			r.host.send(keyspace.Replica{Address: member.Address}, codec.AppendUvarints(r.newMessage(kindRejoinRequest, member.ID, 0), sequence))
 		}
 	}
 }
@@ -157,10 +158,10 @@ func (r *replica) enterRaft(term uint64) {
 		state = &raftpb.HardState{Term: &term, Vote: new(uint64(r.id)), Commit: state.Commit}
 	}
 	write := raftlog.Write{HardState: state}
-	if r.registration.mayBeRemoved || len(r.registration.declaredNodes) > 0 {
+	if r.registration.MayBeRemoved || len(r.registration.DeclaredNodes) > 0 {
 		// Every voter has responded, so no plan that stopped this replica is in progress, or forced and unknown to it.
-		r.registration.mayBeRemoved, r.registration.declaredNodes = false, nil
-		write.Metadata = r.registration.encode()
+		r.registration.MayBeRemoved, r.registration.DeclaredNodes = false, nil
+		write.Metadata = r.registration.Encode()
 	}
 	r.log.Append(write, nil)
 	// A group that has had no leader has no history that a copy could share. The old copy

@@ -10,6 +10,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
+	"github.com/jorvik-market/jorvik/internal/replication/codec"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
@@ -244,14 +245,14 @@ func TestReplayedSplitChildAsks(t *testing.T) {
 	require.NoError(t, c.tryChange(c.nodes[0], Change{Kind: Split, SplitPosition: 4, ChildID: child}))
 	c.waitUntil("the child on node 2", func() bool { return c.nodes[2].machines[child] != nil })
 	c.Intercept(func(message simenv.Message) bool {
-		e, _ := decode(message.Data, readEnvelope)
+		e, _ := codec.Decode(message.Data, readEnvelope)
 		return e.shard != child || message.To != c.nodes[2].Address()
 	})
 	c.write(4)
 
 	// Node 1 replays the split, and cannot learn of that write from node 0.
 	c.Intercept(func(message simenv.Message) bool {
-		e, _ := decode(message.Data, readEnvelope)
+		e, _ := codec.Decode(message.Data, readEnvelope)
 		return e.shard != child || message.From != c.nodes[0].Address()
 	})
 	getAskCount := watchPath("rejoin_split_child_asks")

@@ -32,7 +32,7 @@ func (r *replica) awaitTombstone(write raftlog.Write, next func(isDurable bool))
 		}
 	}
 	// The store of a corrupt replica is retired, not deleted.
-	if !r.tombstone.isCorrupt {
+	if !r.tombstone.IsCorrupt {
 		r.loop.After(fullDiskPollInterval, pollLog)
 	}
 	r.awaitLog(write, func(isWritten bool) {

@@ -35,7 +35,7 @@ func TestAcceptedLossContinuesFromARemovedReplica(t *testing.T) {
 			image := repaired.copyDisk()
 			repaired.start()
 			c.removeByUnreplicatedMembership(removed)
-			forced := removed.host.tombstones[firstShard].membership
+			forced := removed.host.tombstones[firstShard].Membership
 			require.Len(t, forced.Replicas, 2)
 			require.Equal(t, c.nodes[0].id, forced.Replicas[1].NodeID)
 

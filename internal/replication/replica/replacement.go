@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/replication/codec"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
@@ -33,8 +34,8 @@ func (r *replica) proposeReplacement(c *pendingChange) error {
 		return err
 	}
 	c.stage = stageProposed
-	proposed := command{kind: commandChangeMembers, membership: next}
-	return r.proposeCommand(proposed, newJointEntry(proposed))
+	proposed := codec.Command{Kind: codec.CommandChangeMembers, Membership: next}
+	return r.proposeCommand(proposed, codec.NewJointEntry(proposed))
 }
 
 // getReplacementExit returns the only change of members that Raft allows during the applied replacement.

@@ -13,7 +13,13 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/loop"
 	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
+	"github.com/jorvik-market/jorvik/internal/replication/codec"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
+)
+
+type (
+	entryID    = raftlog.EntryID
+	membership = recovery.Membership
 )
 
 // phase is a replica's position in its life cycle. The last four are final,
@@ -61,9 +67,9 @@ type replica struct {
 	// hasFailed reports that some store operation of this process has failed.
 	hasFailed bool
 	// Other loops may read registration.parent and registration.membership, which never change.
-	registration registration
+	registration codec.Registration
 	// tombstone replaces registration on the disk in phaseRemoved.
-	tombstone  registration
+	tombstone  codec.Registration
 	operations operationQueue
 	// store belongs to the running operation.
 	store     storage.Store
@@ -153,16 +159,16 @@ type replica struct {
 	commitAtTick uint64
 }
 
-func newReplica(h *Host, id keyspace.ReplicaID, record registration) *replica {
-	m := record.membership
+func newReplica(h *Host, id keyspace.ReplicaID, record codec.Registration) *replica {
+	m := record.Membership
 	r := &replica{
-		host: h, config: &h.config, shard: m.ID, id: id, membership: m, registration: record, unconfirmedParent: record.parent,
+		host: h, config: &h.config, shard: m.ID, id: id, membership: m, registration: record, unconfirmedParent: record.Parent,
 		loop:         h.config.Runtime.NewLoop(fmt.Sprintf("shard-%d", m.ID)),
 		logger:       h.config.Logger.With("shard", m.ID, "replica", id),
 		log:          raftStorage{Group: h.log.OpenGroup(raftlog.GroupID{Shard: m.ID, Replica: id})},
 		contacts:     map[keyspace.ReplicaID]keyspace.Replica{},
 		goneReplicas: map[keyspace.ReplicaID]bool{},
-		published:    publishedState{membership: m, heldRange: m.Range, unconfirmedParent: record.parent, isOpening: true},
+		published:    publishedState{membership: m, heldRange: m.Range, unconfirmedParent: record.Parent, isOpening: true},
 	}
 	r.flushTask, r.histories = r.flush, r.newHistoryTracker()
 	return r
@@ -174,7 +180,7 @@ func (r *replica) isInitialized() bool { return r.applied.Index > 0 }
 func (p phase) isUnusable() bool { return p == phaseRepaired || p == phaseLost || p == phaseExcluded }
 
 // isCorrupt reports a replica whose files outlast its removal.
-func (r *replica) isCorrupt() bool { return r.phase == phaseLost || r.registration.isCorrupt }
+func (r *replica) isCorrupt() bool { return r.phase == phaseLost || r.registration.IsCorrupt }
 
 func (r *replica) isTerminated() bool { return r.phase >= phaseLost }
 

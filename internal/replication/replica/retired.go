@@ -6,6 +6,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
+	"github.com/jorvik-market/jorvik/internal/replication/codec"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
@@ -16,18 +17,18 @@ const fullVoterCount = 3
 // disposeReplica blocks on the disk. It deletes the store of a durable tombstone, but keeps the
 // files and the log of a corrupt replica, which may be the last copy of some data (S14).
 // After a failure the next process tries again.
-func (h *Host) disposeReplica(id raftlog.GroupID, tombstone registration) {
+func (h *Host) disposeReplica(id raftlog.GroupID, tombstone codec.Registration) {
 	remove := h.config.Engine.Destroy
-	if tombstone.isCorrupt {
+	if tombstone.IsCorrupt {
 		remove = h.config.Engine.Retire
 	}
 	if err := remove(h.getStoreDirectory(id.Shard, id.Replica)); err != nil {
 		h.config.Logger.Warn("cannot delete the store of a removed replica", "shard", id.Shard, "replica", id.Replica, "error", err)
 	}
 	h.destroySplitRows(id.Shard, id.Replica)
-	if tombstone.isCorrupt {
+	if tombstone.IsCorrupt {
 		h.loadRetiredStores()
-		h.retainLog(id, tombstone.membership)
+		h.retainLog(id, tombstone.Membership)
 	}
 }
 

@@ -67,7 +67,7 @@ func (h *Host) refreshScrubbedStores() {
 	for _, r := range h.listReplicas() {
 		store := former[r.shard]
 		if store == nil || store.replica != r {
-			store = h.newScrubbedStore(r, former[r.registration.parent])
+			store = h.newScrubbedStore(r, former[r.registration.Parent])
 		}
 		state := r.getPublishedState()
 		store.size, store.isDamaged = state.storeSize, state.damage != nil || state.isCorrupt()

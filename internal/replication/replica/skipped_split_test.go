@@ -10,6 +10,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
+	"github.com/jorvik-market/jorvik/internal/replication/codec"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
@@ -17,7 +18,7 @@ import (
 // blockShard drops the Raft messages of shard to n, so that its leader does not learn that n lacks the replica.
 func (c *cluster) blockShard(shard keyspace.ShardID, n *testNode) {
 	c.Intercept(func(message simenv.Message) bool {
-		e, _ := decode(message.Data, readEnvelope)
+		e, _ := codec.Decode(message.Data, readEnvelope)
 		return message.Channel != transport.ChannelRaft || e.shard != shard || message.To != n.Address()
 	})
 }
@@ -110,7 +111,7 @@ func TestSkippedSplitWithVersion1TombstoneSurvivesOneDiskFault(t *testing.T) {
 	skipping.start()
 	c.waitUntil("the tombstone", func() bool { return skipping.host.tombstones[firstShard].id == 3 })
 	isDurable := false
-	metadata := appendMembership([]byte{formatVersion, 1}, skipping.host.tombstones[firstShard].membership)
+	metadata := codec.AppendMembership([]byte{codec.FormatVersion, 1}, skipping.host.tombstones[firstShard].Membership)
 	skipping.host.log.OpenGroup(raftlog.GroupID{Shard: firstShard, Replica: 3}).Append(raftlog.Write{Metadata: metadata}, func() { isDurable = true })
 	c.waitUntil("the version 1 tombstone", func() bool { return isDurable })
 	require.Len(t, c.nodes[1].getStatus(child).Descriptor.ListVoters(), 3)

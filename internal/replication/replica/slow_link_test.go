@@ -8,6 +8,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/network/health"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
+	"github.com/jorvik-market/jorvik/internal/replication/codec"
 	"github.com/jorvik-market/jorvik/internal/replication/snapshot"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
@@ -19,8 +20,8 @@ func TestSnapshotCrossesASlowLinkOnce(t *testing.T) {
 		learner := c.nodes[3]
 		sendCounts, transfers := map[uint64]int{}, map[snapshot.TransferID]bool{}
 		c.Intercept(func(message simenv.Message) bool {
-			if e, _ := decode(message.Data, readEnvelope); e.kind == kindChunk {
-				chunk, _ := decode(e.body, snapshot.ReadChunk)
+			if e, _ := codec.Decode(message.Data, readEnvelope); e.kind == kindChunk {
+				chunk, _ := codec.Decode(e.body, snapshot.ReadChunk)
 				sendCounts[chunk.Sequence]++
 				transfers[chunk.Transfer] = true
 				// A chunk takes a second, as 256 KiB do at 2 Mbit/s.

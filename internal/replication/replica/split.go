@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/replication/codec"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
@@ -20,7 +21,7 @@ func (r *replica) proposeSplit(c *pendingChange) error {
 	}
 	if c.stage == stageWaiting {
 		c.stage = stageCheckpointing
-		return r.proposeSingleChange(command{kind: commandCheckpoint}, raftpb.ConfChangeUpdateNode, 0)
+		return r.proposeSingleChange(codec.Command{Kind: codec.CommandCheckpoint}, raftpb.ConfChangeUpdateNode, 0)
 	}
 	if r.checkpoint.index < r.leadership.urgentIndex {
 		return nil
@@ -31,13 +32,13 @@ func (r *replica) proposeSplit(c *pendingChange) error {
 	child.ID, child.Range.Start = c.ChildID, c.SplitPosition
 	c.stage = stageProposed
 	r.stopServing()
-	return r.proposeSingleChange(command{kind: commandSplit, membership: parent, child: child}, raftpb.ConfChangeUpdateNode, 0)
+	return r.proposeSingleChange(codec.Command{Kind: codec.CommandSplit, Membership: parent, Child: child}, raftpb.ConfChangeUpdateNode, 0)
 }
 
 // beginSplit pauses apply at the split entry, then checkpoints, clones the child
 // and restricts the parent. Each step is atomic, and only the last one records
 // the entry as applied, so after a crash the replay repeats what is missing.
-func (r *replica) beginSplit(split command) {
+func (r *replica) beginSplit(split codec.Command) {
 	r.isSplitting = true
 	node, startTime := r.node, r.config.Runtime.Now()
 	r.operations.enqueue(func(finish func()) {
@@ -45,7 +46,7 @@ func (r *replica) beginSplit(split command) {
 		continueWith := func(next func()) func(error) {
 			return func(err error) {
 				if err != nil && r.node == node {
-					r.handleStoreFailure(fmt.Errorf("split at index %d: %w", split.membership.Entry.Index, err))
+					r.handleStoreFailure(fmt.Errorf("split at index %d: %w", split.Membership.Entry.Index, err))
 				}
 				if r.node != node {
 					finish()
@@ -66,7 +67,7 @@ func (r *replica) beginSplit(split command) {
 			r.runInBackground(func() error {
 				loaded, err := loadStore(r.store)
 				if err == nil {
-					machineState = loaded.record.machineState
+					machineState = loaded.record.MachineState
 					loaded.view.Release()
 				}
 				return err
@@ -78,21 +79,21 @@ func (r *replica) beginSplit(split command) {
 
 // createChild clones the store on the child's loop, where it cannot race with a
 // snapshot of the child. The parent's operation waits meanwhile.
-func (r *replica) createChild(split command, machineState []byte, done func(error)) {
-	entry := split.membership.Entry
-	record := r.newStateRecord(entry, membership{Descriptor: split.child, Entry: entry}, machineState)
-	if split.child.ID == 0 {
+func (r *replica) createChild(split codec.Command, machineState []byte, done func(error)) {
+	entry := split.Membership.Entry
+	record := r.newStateRecord(entry, membership{Descriptor: split.Child, Entry: entry}, machineState)
+	if split.Child.ID == 0 {
 		done(nil)
 		return
 	}
 	// An accepted loss may give this server's child a new ID.
-	member, _ := split.child.FindMemberOnNode(r.config.NodeID)
+	member, _ := split.Child.FindMemberOnNode(r.config.NodeID)
 	id := max(r.id, member.ID)
-	store, owner := r.store, r.host.getStoreOwner(split.child.ID, id)
+	store, owner := r.store, r.host.getStoreOwner(split.Child.ID, id)
 	r.host.initializeReplica(initialization{
-		registration: registration{parent: r.shard, membership: record.membership},
-		id:           id, preferredLeader: r.leaderID, rejoin: r.startChildRejoin(record.membership),
-		createStore: func(directory string) error { return store.Clone(directory, owner, split.child.Range, record.encode()) },
+		Registration: codec.Registration{Parent: r.shard, Membership: record.Membership},
+		id:           id, preferredLeader: r.leaderID, rejoin: r.startChildRejoin(record.Membership),
+		createStore: func(directory string) error { return store.Clone(directory, owner, split.Child.Range, record.Encode()) },
 		done:        func(err error) { r.loop.Post(func() { done(err) }) },
 	})
 }
@@ -109,26 +110,26 @@ func (r *replica) startChildRejoin(child membership) recovery.Rejoin {
 // that voter for its first commit, for which the snapshot waits.
 func (r *replica) announceChildren(member keyspace.Replica) {
 	for _, other := range r.host.listReplicas() {
-		if other.registration.parent != r.shard {
+		if other.registration.Parent != r.shard {
 			continue
 		}
-		if _, isMember := other.registration.membership.FindMember(member.ID); isMember {
-			r.announceChild(member, other.registration.membership)
+		if _, isMember := other.registration.Membership.FindMember(member.ID); isMember {
+			r.announceChild(member, other.registration.Membership)
 		}
 	}
 }
 
 // announceOwnSplit lets member create its replica of this shard, if its replica of an ancestor has yet to apply the split.
 func (r *replica) announceOwnSplit(member keyspace.Replica) {
-	if r.registration.parent != 0 && !r.hasConflict() {
-		r.announceChild(member, r.registration.membership)
+	if r.registration.Parent != 0 && !r.hasConflict() {
+		r.announceChild(member, r.registration.Membership)
 	}
 }
 
 // announceChild sends the first membership of this replica's child, or its own. Both share the history up to the split.
 func (r *replica) announceChild(member keyspace.Replica, child membership) {
 	shared := historyMetadata{History: r.getHistory().TruncateAfter(child.Entry.Index)}
-	r.host.send(member, appendHistoryMetadata(appendMembership(r.newMessage(kindSplitChild, member.ID, 0), child), shared))
+	r.host.send(member, appendHistoryMetadata(codec.AppendMembership(r.newMessage(kindSplitChild, member.ID, 0), child), shared))
 }
 
 // createChildWithoutStore creates the child of a committed split that this replica may never
@@ -153,7 +154,7 @@ func (r *replica) createChildWithoutStore(child membership, e historyMetadata, r
 	}
 	r.host.mutex.Lock()
 	defer r.host.mutex.Unlock()
-	if r.host.addWithoutStoreLocked(r.id, registration{parent: r.shard, membership: child}, rejoin) {
+	if r.host.addWithoutStoreLocked(r.id, codec.Registration{Parent: r.shard, Membership: child}, rejoin) {
 		pathChildWithoutStore.Record()
 	}
 }
@@ -163,14 +164,14 @@ func (r *replica) getHeldRange() keyspace.Range {
 	if r.isInitialized() {
 		return r.appliedMembership.Range
 	}
-	return r.registration.membership.Range
+	return r.registration.Membership.Range
 }
 
 // hasReplicatedCommit reports whether a leader has committed an entry after the split that created this replica.
 // A forced membership commits on one disk. Its term has only commands, whereas a leader's begins with a normal entry.
 func (r *replica) hasReplicatedCommit() bool {
 	commit := r.log.getEntryID(r.getCommitIndex())
-	if commit.Index <= r.registration.membership.Entry.Index {
+	if commit.Index <= r.registration.Membership.Entry.Index {
 		return false
 	}
 	index := commit.Index
@@ -192,11 +193,11 @@ func (r *replica) hasUnconfirmedChild() bool {
 	})
 }
 
-func (r *replica) restrictParent(split command, machineState []byte, done func()) {
+func (r *replica) restrictParent(split codec.Command, machineState []byte, done func()) {
 	node := r.node
-	loaded := loadedStore{record: r.newStateRecord(split.membership.Entry, split.membership, machineState)}
+	loaded := loadedStore{record: r.newStateRecord(split.Membership.Entry, split.Membership, machineState)}
 	r.runInBackground(func() (err error) {
-		loaded.view, err = r.store.Restrict(split.membership.Range, loaded.record.encode())
+		loaded.view, err = r.store.Restrict(split.Membership.Range, loaded.record.Encode())
 		loaded.size = r.store.Size()
 		return err
 	}, func(err error) {
@@ -210,19 +211,19 @@ func (r *replica) restrictParent(split command, machineState []byte, done func()
 			err = r.openMachine(loaded)
 		}
 		if err != nil {
-			r.handleStoreFailure(fmt.Errorf("restrict to %v: %w", split.membership.Range, err))
+			r.handleStoreFailure(fmt.Errorf("restrict to %v: %w", split.Membership.Range, err))
 			return
 		}
 		r.finishSplit(split)
 	})
 }
 
-func (r *replica) finishSplit(split command) {
-	if split.kind == commandForceMembers {
+func (r *replica) finishSplit(split codec.Command) {
+	if split.Kind == codec.CommandForceMembers {
 		r.restartRaft()
 		return
 	}
-	child := split.child
+	child := split.Child
 	pathSplit.Record()
 	r.logger.Info("split the shard", "range", r.appliedMembership.Range, "child", child.ID, "child_range", child.Range)
 	r.isSplitting = false

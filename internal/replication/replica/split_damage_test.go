@@ -9,6 +9,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
+	"github.com/jorvik-market/jorvik/internal/replication/codec"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
@@ -101,7 +102,7 @@ func TestForcedEntryDoesNotConfirmAChild(t *testing.T) {
 	const child, childPosition = keyspace.ShardID(3), keyspace.Position(4)
 	c := newCluster(t, clusterOptions{})
 	c.Intercept(func(message simenv.Message) bool {
-		e, _ := decode(message.Data, readEnvelope)
+		e, _ := codec.Decode(message.Data, readEnvelope)
 		return message.Channel != transport.ChannelRaft || e.shard != child
 	})
 	require.NoError(t, c.tryChange(c.nodes[0], Change{Kind: Split, SplitPosition: childPosition, ChildID: child}))
@@ -130,7 +131,7 @@ func TestGrandchildReachesAVoterThatSkippedBothSplits(t *testing.T) {
 	c := newCluster(t, clusterOptions{})
 	isGrandchildCutOff := true
 	c.Intercept(func(message simenv.Message) bool {
-		e, _ := decode(message.Data, readEnvelope)
+		e, _ := codec.Decode(message.Data, readEnvelope)
 		if message.Channel != transport.ChannelRaft || e.shard == 0 {
 			return true
 		}

@@ -65,11 +65,11 @@ func (r *replica) revertToSplitRows(request recovery.RevertRequest) {
 			return
 		}
 		r.logger.Warn("reverting to the rows from the time of the shard's split, because an operator has accepted a loss")
-		splitEntry := r.registration.membership.Entry
+		splitEntry := r.registration.Membership.Entry
 		r.stopRaft(phaseLoading)
 		r.rejoin.Restart(recovery.ExemptVoter{})
-		r.registration.isCorrupt, r.commitIndex, r.readFailures = true, 0, readFailures{}
-		write := raftlog.Write{Metadata: r.registration.encode()}
+		r.registration.IsCorrupt, r.commitIndex, r.readFailures = true, 0, readFailures{}
+		write := raftlog.Write{Metadata: r.registration.Encode()}
 		if !r.isLogReadable {
 			write.Reset = &splitEntry
 		}
@@ -111,7 +111,7 @@ func (r *replica) installSplitRows(directory string) (err error) {
 	if err := r.config.Engine.Retire(directory); err != nil {
 		return err
 	}
-	return rows.Clone(directory, owner, loaded.record.membership.Range, loaded.record.encode())
+	return rows.Clone(directory, owner, loaded.record.Membership.Range, loaded.record.Encode())
 }
 
 // removeForChild removes a replica without an intact store, once an accepted loss has created its shard again

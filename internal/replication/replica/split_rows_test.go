@@ -10,6 +10,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
+	"github.com/jorvik-market/jorvik/internal/replication/codec"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
@@ -28,7 +29,7 @@ func splitBeforeNode2(t *testing.T) (*cluster, *testNode) {
 	c.writeMany(positionCount)
 	c.waitForConvergence()
 	c.Intercept(func(message simenv.Message) bool {
-		e, _ := decode(message.Data, readEnvelope)
+		e, _ := codec.Decode(message.Data, readEnvelope)
 		return message.Channel != transport.ChannelRaft || e.shard != firstShard || message.To != n.Address()
 	})
 	c.splitShard(lostChildPosition, lostChild)

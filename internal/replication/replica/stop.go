@@ -37,7 +37,7 @@ func (r *replica) stopForRecovery(request recovery.StopRequest, done func(token 
 	switch condition {
 	case recovery.ConditionDamaged:
 		// A later process could find the store readable, and would then vote beside the forced group.
-		r.registration.isCorrupt = true
+		r.registration.IsCorrupt = true
 		if r.stop == nil {
 			pathDamagedStopped.Record()
 			r.stop = &recoveryStop{token: r.host.drawToken()}
@@ -45,7 +45,7 @@ func (r *replica) stopForRecovery(request recovery.StopRequest, done func(token 
 	case recovery.ConditionIntact, recovery.ConditionRepaired:
 		write.HardState = r.getHardState()
 		// The forced membership may never reach this replica, which a later recovery must not take for a voter.
-		r.registration.mayBeRemoved = r.registration.mayBeRemoved || request.MayBeRemoved
+		r.registration.MayBeRemoved = r.registration.MayBeRemoved || request.MayBeRemoved
 		if r.stop == nil || r.stop.runID != request.RunID {
 			pathRecoveryStop.Record()
 			r.stopRaft(phaseStopped)
@@ -56,10 +56,10 @@ func (r *replica) stopForRecovery(request recovery.StopRequest, done func(token 
 		done(0)
 		return
 	}
-	declaredNodes := slices.Concat(r.registration.declaredNodes, request.DeclaredNodes)
+	declaredNodes := slices.Concat(r.registration.DeclaredNodes, request.DeclaredNodes)
 	slices.Sort(declaredNodes)
-	r.registration.declaredNodes = slices.Compact(declaredNodes)
-	write.Metadata = r.registration.encode()
+	r.registration.DeclaredNodes = slices.Compact(declaredNodes)
+	write.Metadata = r.registration.Encode()
 	token := r.stop.token
 	r.log.Append(write, func() { r.loop.Post(func() { done(token) }) })
 }

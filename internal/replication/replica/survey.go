@@ -58,7 +58,7 @@ func (h *Host) surveyReplicas(request recovery.SurveyRequest, done func(recovery
 		removed := h.tombstones[shard]
 		if isSelected(shard) && h.replicas[shard] == nil {
 			server.Replicas = append(server.Replicas, recovery.ReplicaReport{
-				ID: removed.id, Condition: recovery.ConditionLost, State: recovery.State{Membership: removed.membership}, History: removed.history,
+				ID: removed.id, Condition: recovery.ConditionLost, State: recovery.State{Membership: removed.Membership}, History: removed.History,
 			})
 		}
 	}
@@ -160,12 +160,12 @@ func (r *replica) buildReport() recovery.ReplicaReport {
 		report.Conflict = r.describeConflict()
 	}
 	report.WasCurrent, report.HasSplitRows = r.rejoin.WasCurrent, r.phase == phaseLost && r.hasSplitRows.Load()
-	if r.phase == phaseLost && !r.isLogReadable && !r.registration.mayBeRemoved && r.log.checkWithoutStore() == nil {
+	if r.phase == phaseLost && !r.isLogReadable && !r.registration.MayBeRemoved && r.log.checkWithoutStore() == nil {
 		// A plan removes this replica without a stop, and the next process may read its log again. The report does not wait for a failing disk.
-		r.registration.mayBeRemoved = true
-		r.log.Append(raftlog.Write{Metadata: r.registration.encode(), Sync: true}, nil)
+		r.registration.MayBeRemoved = true
+		r.log.Append(raftlog.Write{Metadata: r.registration.Encode(), Sync: true}, nil)
 	}
-	report.MayBeRemoved, report.DeclaredNodes = r.registration.mayBeRemoved, r.registration.declaredNodes
+	report.MayBeRemoved, report.DeclaredNodes = r.registration.MayBeRemoved, r.registration.DeclaredNodes
 	if r.stop != nil {
 		report.Token = r.stop.token
 	}
@@ -191,7 +191,7 @@ func (r *replica) getCondition() recovery.Condition {
 	switch {
 	case r.hasExcludedStore():
 		return recovery.ConditionLost
-	case r.phase == phaseRepaired || r.phase == phaseStopped && r.registration.isCorrupt:
+	case r.phase == phaseRepaired || r.phase == phaseStopped && r.registration.IsCorrupt:
 		return recovery.ConditionRepaired
 	case r.phase == phaseLoaded || r.phase == phaseStopped:
 		return recovery.ConditionIntact

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
+	"github.com/jorvik-market/jorvik/internal/replication/codec"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
@@ -16,7 +17,7 @@ const unconfirmedChild = keyspace.ShardID(3)
 // keepChildUnconfirmed drops the Raft messages of unconfirmedChild, and those for which isDropped is true.
 func (c *cluster) keepChildUnconfirmed(isDropped func(simenv.Message) bool) {
 	c.Intercept(func(message simenv.Message) bool {
-		e, _ := decode(message.Data, readEnvelope)
+		e, _ := codec.Decode(message.Data, readEnvelope)
 		return getKind(message) != kindRaft || e.shard != unconfirmedChild && !isDropped(message)
 	})
 }
@@ -40,7 +41,7 @@ func TestChildOfRelease71cff9eHoldsBackItsParent(t *testing.T) {
 	c.RunFor(time.Second)
 	for _, n := range c.nodes {
 		child := n.host.replicas[unconfirmedChild]
-		child.log.Append(raftlog.Write{Metadata: appendMembership([]byte{formatVersion, 0}, child.registration.membership)}, nil)
+		child.log.Append(raftlog.Write{Metadata: codec.AppendMembership([]byte{codec.FormatVersion, 0}, child.registration.Membership)}, nil)
 		c.RunFor(100 * time.Millisecond)
 		n.restartOn(n.copyDisk())
 	}

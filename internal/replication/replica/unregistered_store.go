@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
+	"github.com/jorvik-market/jorvik/internal/replication/codec"
 )
 
 // ErrUnregisteredStore is an error of Open. The store's registration was in a lost end of the log, and the store does not supply it.
@@ -33,8 +34,8 @@ func (c *Config) listUnregisteredStores(log *raftlog.Log) (unregistered []raftlo
 // end of the log. The store of a split's child may have the last copy of its rows. The next start continues after a crash.
 func (h *Host) registerStores() error {
 	hasIncompleteReplica := slices.ContainsFunc(h.log.ListGroups(), func(id raftlog.GroupID) bool {
-		stored, err := decode(h.log.OpenGroup(id).Metadata(), readRegistration)
-		return err == nil && !stored.isRemoved && h.log.OpenGroup(id).IsIncomplete()
+		stored, err := codec.Decode(h.log.OpenGroup(id).Metadata(), codec.ReadRegistration)
+		return err == nil && !stored.IsRemoved && h.log.OpenGroup(id).IsIncomplete()
 	})
 	if !hasIncompleteReplica && h.log.CheckGroupList() == nil {
 		return nil
@@ -58,29 +59,29 @@ func (h *Host) registerStore(id raftlog.GroupID) error {
 		return nil
 	}
 	record, err := h.loadStateRecord(id)
-	if err != nil || record.applied.Index == 0 {
+	if err != nil || record.Applied.Index == 0 {
 		return err
 	}
-	m := record.membership
+	m := record.Membership
 	if member, _ := m.FindMember(id.Replica); m.ID != id.Shard || member.NodeID != h.config.NodeID {
 		return fmt.Errorf("it holds shard %d with members %v", m.ID, m.Replicas)
 	}
 	for _, predecessor := range others {
 		group := h.log.OpenGroup(predecessor)
-		if stored, err := decode(group.Metadata(), readRegistration); err == nil && !stored.isRemoved {
+		if stored, err := codec.Decode(group.Metadata(), codec.ReadRegistration); err == nil && !stored.IsRemoved {
 			// A node has one replica of a shard at a time, so this one's tombstone is lost too.
-			group.Append(raftlog.Write{Metadata: registration{isRemoved: true, isCorrupt: true, membership: m}.encode()}, nil)
+			group.Append(raftlog.Write{Metadata: codec.Registration{IsRemoved: true, IsCorrupt: true, Membership: m}.Encode()}, nil)
 		}
 	}
 	h.config.Logger.Warn("registering a store again, because the raft log has lost its registration", "shard", id.Shard, "replica", id.Replica)
-	h.log.OpenGroup(id).Append(raftlog.Write{Reset: &record.applied, IsIncomplete: true, Metadata: registration{membership: m}.encode()}, nil)
+	h.log.OpenGroup(id).Append(raftlog.Write{Reset: &record.Applied, IsIncomplete: true, Metadata: codec.Registration{Membership: m}.Encode()}, nil)
 	return nil
 }
 
-func (h *Host) loadStateRecord(id raftlog.GroupID) (stateRecord, error) {
+func (h *Host) loadStateRecord(id raftlog.GroupID) (codec.StateRecord, error) {
 	store, err := h.config.Engine.Open(h.getStoreDirectory(id.Shard, id.Replica), h.getStoreOwner(id.Shard, id.Replica))
 	if err != nil {
-		return stateRecord{}, err
+		return codec.StateRecord{}, err
 	}
 	loaded, err := loadStore(store)
 	if err == nil {

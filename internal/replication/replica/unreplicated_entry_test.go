@@ -28,7 +28,7 @@ func TestUnreplicatedForcedEntryIsWrittenAgain(t *testing.T) {
 			c.writeMany(positionCount)
 			c.RunFor(100 * time.Millisecond)
 			c.removeByUnreplicatedMembership(damaged)
-			forced := damaged.host.tombstones[firstShard].membership.Entry
+			forced := damaged.host.tombstones[firstShard].Membership.Entry
 			require.False(t, remaining.getLog().hasEntry(forced))
 			if survivor.restoreDisk(image); test.isErased {
 				survivor.eraseDisk()

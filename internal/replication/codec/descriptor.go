@@ -1,4 +1,4 @@
-package replica
+package codec
 
 import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
@@ -17,9 +17,9 @@ const (
 
 // AppendDescriptor appends the binary form of descriptor.
 func AppendDescriptor(buffer []byte, descriptor keyspace.Descriptor) []byte {
-	buffer = appendUvarints(buffer, uint64(descriptor.ID), uint64(descriptor.Range.Start), uint64(descriptor.Range.End),
+	buffer = AppendUvarints(buffer, uint64(descriptor.ID), uint64(descriptor.Range.Start), uint64(descriptor.Range.End),
 		descriptor.Epoch, uint64(descriptor.NextReplicaID))
-	return appendList(buffer, descriptor.Replicas, func(buffer []byte, member keyspace.Replica) []byte {
+	return AppendList(buffer, descriptor.Replicas, func(buffer []byte, member keyspace.Replica) []byte {
 		return appendMember(descriptor.Replacement, buffer, member)
 	})
 }
@@ -33,7 +33,7 @@ func ReadDescriptor(reader *wire.Reader) keyspace.Descriptor {
 		NextReplicaID: keyspace.ReplicaID(reader.Uvarint()),
 	}
 	var replacement keyspace.Replacement
-	descriptor.Replicas = readList(reader, func(reader *wire.Reader) keyspace.Replica { return readMember(&replacement, reader) })
+	descriptor.Replicas = ReadList(reader, func(reader *wire.Reader) keyspace.Replica { return readMember(&replacement, reader) })
 	if (replacement.IncomingID == 0) != (replacement.OutgoingID == 0) {
 		reader.Fail()
 	}
