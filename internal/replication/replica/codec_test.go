@@ -90,7 +90,7 @@ func FuzzDecoders(f *testing.F) {
 	f.Add(encodeRaftMessage(route{}, newAppendMessage())[peer.HeaderSize+4:])
 	f.Add(appendClaim(nil, leaderClaim{route{1, 2, 3}, 4, 5, 6}))
 	f.Add(appendRejoinResponse(nil, recovery.RejoinResponse{Sequence: 1, Term: 2, LastEntry: m.Entry, Commit: m.Entry, Membership: m, Pending: []keyspace.Descriptor{descriptor}}))
-	f.Add(appendLogChunk(nil, logChunk{1, 2, newAppendMessage().Entries}))
+	f.Add(appendLogChunk(nil, recovery.LogChunk{Token: 1, FirstIndex: 2, Entries: newAppendMessage().Entries}))
 	f.Add(snapshot.AppendChunk(nil, snapshot.Chunk{Index: 3, Sequence: 4, Boundary: snapshot.EndsTransfer, Data: []byte("data")}))
 	f.Add(snapshot.AppendAck(nil, snapshot.Ack{Transfer: snapshot.TransferID{Term: 1, Attempt: 2}, IsAborted: true, Progress: []byte("progress")}))
 	for _, history := range []recovery.History{{}, {Log: recovery.Log{Start: entryID{Index: 1, Term: 1}, TermEnds: []entryID{m.Entry}}, IsTrimmed: true}} {

@@ -46,7 +46,7 @@ func (h *Host) dispatchMessage(e envelope, deliver func(*replica)) {
 		pathStaleSession.Record()
 		h.peers.Contact(e.address)
 	case e.kind == kindLogRequest:
-		handleBody(e, readLogChunk, func(request logChunk) { h.serveRetainedLog(e.getSender(), e.route, request) })
+		handleBody(e, readLogChunk, func(request recovery.LogChunk) { h.serveRetainedLog(e.getSender(), e.route, request) })
 	case e.to <= removed.id:
 		h.replyGone(e.getSender(), e.kind, e.route, removed.Membership, historyMetadata{History: removed.History})
 	case r != nil && e.to < r.id:
@@ -94,7 +94,7 @@ func (r *replica) receiveMessage(e envelope) {
 			r.receiveRejoinResponse(sender, response, attached)
 		})
 	case kindLogRequest:
-		handleBody(e, readLogChunk, func(request logChunk) { r.receiveLogRequest(sender, request) })
+		handleBody(e, readLogChunk, func(request recovery.LogChunk) { r.receiveLogRequest(sender, request) })
 	case kindLogChunk:
 		handleBody(e, readLogChunk, r.receiveLogChunk)
 	case kindSplitChild:

@@ -18,52 +18,37 @@ import (
 // verificationLifetime lets the next attempt use a read of the store that has outlasted its stop.
 const verificationLifetime = time.Minute
 
-// pendingForce is a plan that the survivor is carrying out (S27 step 4).
-type pendingForce struct {
-	recovery.ForceRequest
-	// copied holds the damaged replica's entries after CommonIndex. They stay in memory
-	// until all have arrived, because a part of that log could be older than this one.
-	copied    []*raftpb.Entry
-	isWriting bool
-}
-
-func (f *pendingForce) getNextIndex() uint64 { return f.CommonIndex + uint64(len(f.copied)) + 1 }
-
 // beginForce reports whether the replica is still stopped as the plan requires.
 func (r *replica) beginForce(request recovery.ForceRequest) (isAccepted bool) {
 	if !r.isStoppedWith(request.Token) {
 		pathStalePlan.Record()
 		return false
 	}
-	if r.stop.force == nil {
-		if request.Source.ID == 0 {
-			request.CommonIndex = r.log.getLastIndex()
-		}
-		r.stop.force = &pendingForce{ForceRequest: request}
+	if r.stop.AcceptPlan(request, r.log.getLastIndex()) {
 		r.advanceForce()
 	}
 	return true
 }
 
+// advanceForce requests the next entries of the stop's plan, or writes the plan once it has all.
 func (r *replica) advanceForce() {
-	stop, force := r.stop, r.stop.force
-	if force.getNextIndex() < force.Membership.Entry.Index-uint64(len(force.Splits)) {
-		r.host.send(force.Source, appendLogChunk(r.newMessage(kindLogRequest, force.Source.ID, 0), logChunk{token: force.SourceToken, firstIndex: force.getNextIndex()}))
+	stop, plan := r.stop, r.stop.GetPlan()
+	if request, isNeeded := stop.GetLogRequest(); isNeeded {
+		r.host.send(plan.Source, appendLogChunk(r.newMessage(kindLogRequest, plan.Source.ID, 0), request))
+	}
+	copied, isReady := stop.BeginWrite()
+	if !isReady {
 		return
 	}
-	if force.isWriting {
-		return
-	}
-	force.isWriting = true
 	r.operations.enqueue(func(finish func()) {
 		writeIfStopped := func() {
 			if r.stop == stop {
-				r.writeForcedEntry(force, finish)
+				r.writeForcedEntry(plan, copied, finish)
 			} else {
 				finish()
 			}
 		}
-		if r.stop == stop && force.VerifiesStore && r.config.Runtime.Now() >= r.verificationExpiry {
+		if r.stop == stop && plan.VerifiesStore && r.config.Runtime.Now() >= r.verificationExpiry {
 			r.verifySurvivor(writeIfStopped)
 		} else {
 			writeIfStopped()
@@ -108,43 +93,39 @@ func (r *replica) verifyFiles(checkpointIndex uint64) error {
 }
 
 // receiveLogRequest serves the log of a damaged replica that a recovery has stopped, or a fragment of that log.
-func (r *replica) receiveLogRequest(sender keyspace.Replica, request logChunk) {
+func (r *replica) receiveLogRequest(sender keyspace.Replica, request recovery.LogChunk) {
 	stop := r.stop
-	if stop == nil || stop.token != request.token {
+	if stop == nil || stop.Token != request.Token {
 		r.host.serveRetainedLog(sender, route{r.shard, sender.ID, r.id}, request)
 		return
 	}
 	r.runInBackground(func() (err error) {
-		request, err = r.log.readChunk(request)
+		request, err = r.log.readChunk(request, maxMessageBytes)
 		return err
 	}, func(err error) {
 		switch {
 		case r.stop != stop:
 		case err != nil:
 			r.handleLogFailure(err)
-		case len(request.entries) > 0:
+		case len(request.Entries) > 0:
 			r.host.send(sender, appendLogChunk(r.newMessage(kindLogChunk, sender.ID, 0), request))
 		}
 	})
 }
 
-func (r *replica) receiveLogChunk(chunk logChunk) {
-	if r.phase != phaseStopped || r.stop.force == nil {
-		return
-	}
-	if force := r.stop.force; chunk.token == force.SourceToken && chunk.firstIndex == force.getNextIndex() {
+func (r *replica) receiveLogChunk(chunk recovery.LogChunk) {
+	if r.phase == phaseStopped && r.stop.ReceiveChunk(chunk) {
 		pathLogCopied.Record()
-		force.copied, r.stop.deadline = append(force.copied, chunk.entries...), r.config.Runtime.Now()+r.config.ChangeTimeout
+		r.stop.Deadline = r.getStopDeadline()
 		r.advanceForce()
 	}
 }
 
-// writeForcedEntry appends and commits the plan in one write, and restarts the replica. No
+// writeForcedEntry appends entries and the plan, and commits them, in one write, and restarts the replica. No
 // peer hears of the new membership before that write is durable.
-func (r *replica) writeForcedEntry(force *pendingForce, finish func()) {
-	next, former := force.Membership, r.membership
-	entries := force.copied
-	for _, split := range force.Splits {
+func (r *replica) writeForcedEntry(plan *recovery.ForceRequest, entries []*raftpb.Entry, finish func()) {
+	next, former := plan.Membership, r.membership
+	for _, split := range plan.Splits {
 		entries = append(entries, newForcedEntry(split.Membership, split.Child))
 	}
 	write := raftlog.Write{

@@ -23,8 +23,8 @@ const (
 	kindChunkAck                                                  // snapshot.Ack
 	kindRejoinResponse                                            // recovery.RejoinResponse
 	kindSplitChild                                                // membership: the first of a child that the recipient has yet to create, from its parent or from itself
-	kindLogRequest                                                // logChunk without entries
-	kindLogChunk                                                  // logChunk
+	kindLogRequest                                                // recovery.LogChunk without entries
+	kindLogChunk                                                  // recovery.LogChunk
 	kindDamageReport                                              // no body: scrubbing has found damage in the sender's store
 )
 

@@ -104,3 +104,40 @@ func newClaimHeartbeat(claim leaderClaim) *raftpb.Message {
 func newCommitProbe(leader keyspace.ReplicaID, term uint64) *raftpb.Message {
 	return &raftpb.Message{Type: raftpb.MsgApp.Enum(), From: new(uint64(leader)), Term: &term}
 }
+
+func newConfState(descriptor keyspace.Descriptor) *raftpb.ConfState {
+	state, replacement := raftpb.EnsureConfState(nil), descriptor.Replacement
+	for _, member := range descriptor.Replicas {
+		if member.IsLearner {
+			state.Learners = append(state.Learners, uint64(member.ID))
+			continue
+		}
+		if member.ID != replacement.OutgoingID {
+			state.Voters = append(state.Voters, uint64(member.ID))
+		}
+		if replacement.IsInProgress() && member.ID != replacement.IncomingID {
+			state.VotersOutgoing = append(state.VotersOutgoing, uint64(member.ID))
+		}
+	}
+	return state
+}
+
+// raftLogger keeps Raft's errors and panics. Its other output describes normal
+// elections and flow control, which the replica reports itself.
+type raftLogger struct{ logger *slog.Logger }
+
+func (raftLogger) Debug(...any)                          {}
+func (raftLogger) Debugf(string, ...any)                 {}
+func (raftLogger) Info(...any)                           {}
+func (raftLogger) Infof(string, ...any)                  {}
+func (raftLogger) Warning(...any)                        {}
+func (raftLogger) Warningf(string, ...any)               {}
+func (l raftLogger) Error(values ...any)                 { l.logger.Error(fmt.Sprint(values...)) }
+func (l raftLogger) Errorf(format string, values ...any) { l.Error(fmt.Sprintf(format, values...)) }
+func (l raftLogger) Fatal(values ...any)                 { l.Panic(values...) }
+func (l raftLogger) Fatalf(format string, values ...any) { l.Panicf(format, values...) }
+func (l raftLogger) Panicf(format string, values ...any) { l.Panic(fmt.Sprintf(format, values...)) }
+func (l raftLogger) Panic(values ...any) {
+	l.Error(values...)
+	panic(fmt.Sprint(values...))
+}

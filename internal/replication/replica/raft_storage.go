@@ -2,13 +2,11 @@ package replica
 
 import (
 	"fmt"
-	"log/slog"
 	"sort"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
 	"github.com/jorvik-market/jorvik/internal/replication/codec"
@@ -127,9 +125,9 @@ func (s *raftStorage) summarizeAfter(start entryID) recovery.Log {
 }
 
 // readChunk blocks on the disk. It returns no entries if the log lacks the first one of request.
-func (s *raftStorage) readChunk(request logChunk) (_ logChunk, err error) {
-	if request.entries = nil; request.firstIndex > s.getTruncatedIndex() && request.firstIndex <= s.getLastIndex() {
-		request.entries, err = s.Group.Entries(request.firstIndex, s.getLastIndex()+1, maxMessageBytes)
+func (s *raftStorage) readChunk(request recovery.LogChunk, maxSize uint64) (_ recovery.LogChunk, err error) {
+	if request.Entries = nil; request.FirstIndex > s.getTruncatedIndex() && request.FirstIndex <= s.getLastIndex() {
+		request.Entries, err = s.Group.Entries(request.FirstIndex, s.getLastIndex()+1, maxSize)
 	}
 	return request, err
 }
@@ -172,41 +170,4 @@ func (s *raftStorage) listMemberships(appliedIndex uint64) ([]membership, error)
 		}
 	}
 	return memberships, nil
-}
-
-func newConfState(descriptor keyspace.Descriptor) *raftpb.ConfState {
-	state, replacement := raftpb.EnsureConfState(nil), descriptor.Replacement
-	for _, member := range descriptor.Replicas {
-		if member.IsLearner {
-			state.Learners = append(state.Learners, uint64(member.ID))
-			continue
-		}
-		if member.ID != replacement.OutgoingID {
-			state.Voters = append(state.Voters, uint64(member.ID))
-		}
-		if replacement.IsInProgress() && member.ID != replacement.IncomingID {
-			state.VotersOutgoing = append(state.VotersOutgoing, uint64(member.ID))
-		}
-	}
-	return state
-}
-
-// raftLogger keeps Raft's errors and panics. Its other output describes normal
-// elections and flow control, which the replica reports itself.
-type raftLogger struct{ logger *slog.Logger }
-
-func (raftLogger) Debug(...any)                          {}
-func (raftLogger) Debugf(string, ...any)                 {}
-func (raftLogger) Info(...any)                           {}
-func (raftLogger) Infof(string, ...any)                  {}
-func (raftLogger) Warning(...any)                        {}
-func (raftLogger) Warningf(string, ...any)               {}
-func (l raftLogger) Error(values ...any)                 { l.logger.Error(fmt.Sprint(values...)) }
-func (l raftLogger) Errorf(format string, values ...any) { l.Error(fmt.Sprintf(format, values...)) }
-func (l raftLogger) Fatal(values ...any)                 { l.Panic(values...) }
-func (l raftLogger) Fatalf(format string, values ...any) { l.Panicf(format, values...) }
-func (l raftLogger) Panicf(format string, values ...any) { l.Panic(fmt.Sprintf(format, values...)) }
-func (l raftLogger) Panic(values ...any) {
-	l.Error(values...)
-	panic(fmt.Sprint(values...))
 }

@@ -79,24 +79,24 @@ func (r *replica) checkReadiness(state publishedState) error {
 // listAwaitedServers returns the silent servers that the recovery of any local group waits for, except those in excluded.
 func (h *Host) listAwaitedServers(excluded []keyspace.Address) (addresses []keyspace.Address) {
 	for _, r := range h.listReplicas() {
-		addresses = append(addresses, listSilentServers(r.getBlockingError(r.getPublishedState()), slices.Concat(excluded, addresses))...)
+		addresses = append(addresses, recovery.ListSilentServers(r.getBlockingError(r.getPublishedState()), slices.Concat(excluded, addresses))...)
 	}
 	return addresses
 }
 
 // isStalled reports a group that has had no leader for longer than an election takes.
 func (r *replica) isStalled(state publishedState) bool {
-	return !state.hasLeader && r.leaderlessTicks.Load() > r.host.clock.CountTicks(r.config.FailureTimeout)
+	return !state.hasLeader && r.watch.GetLeaderlessTicks() > r.host.clock.CountTicks(r.config.FailureTimeout)
 }
 
 func (r *replica) getBlockingError(state publishedState) error {
 	if state.divergence != nil {
 		return state.divergence
 	}
-	if blockingError := r.blockingError.Load(); blockingError != nil && !state.hasLeader {
-		return *blockingError
+	if state.hasLeader {
+		return nil
 	}
-	return nil
+	return r.watch.GetBlockingError()
 }
 
 func (r *replica) listAwaitedVoters(state publishedState) []keyspace.Replica {

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/jorvik-market/jorvik/internal/base/wire"
 	"github.com/jorvik-market/jorvik/internal/replication/codec"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
@@ -22,18 +20,12 @@ func readRejoinResponse(reader *wire.Reader) recovery.RejoinResponse {
 	}
 }
 
-// logChunk is a part of the log of the damaged replica that has been stopped with token.
-type logChunk struct {
-	token, firstIndex uint64
-	entries           []*raftpb.Entry
+func appendLogChunk(buffer []byte, chunk recovery.LogChunk) []byte {
+	return appendEntries(codec.AppendUvarints(buffer, chunk.Token, chunk.FirstIndex), chunk.Entries)
 }
 
-func appendLogChunk(buffer []byte, chunk logChunk) []byte {
-	return appendEntries(codec.AppendUvarints(buffer, chunk.token, chunk.firstIndex), chunk.entries)
-}
-
-func readLogChunk(reader *wire.Reader) logChunk {
-	chunk := logChunk{token: reader.Uvarint(), firstIndex: reader.Uvarint()}
-	chunk.entries = readEntries(reader, chunk.firstIndex)
+func readLogChunk(reader *wire.Reader) recovery.LogChunk {
+	chunk := recovery.LogChunk{Token: reader.Uvarint(), FirstIndex: reader.Uvarint()}
+	chunk.Entries = readEntries(reader, chunk.FirstIndex)
 	return chunk
 }

@@ -121,8 +121,8 @@ type replica struct {
 	rejoin rejoinState
 	// hasRecordedRange reports that Host.unsplit covers this replica.
 	hasRecordedRange bool
-	// stop is nil unless a recovery has stopped the replica.
-	stop *recoveryStop
+	// stop is nil unless a recovery has stopped the replica. stopRaft ends it.
+	stop *recovery.ReplicaStop
 	// verificationExpiry is until when the last read of the whole store counts for a forced membership.
 	verificationExpiry time.Duration
 	election           election
@@ -146,14 +146,12 @@ type replica struct {
 	retainedIndex atomic.Uint64
 	// stalledHeartbeatCount counts the heartbeats since the loop last ran the task of checkLoopProgress.
 	stalledHeartbeatCount atomic.Int64
-	// leaderlessTicks counts the host's ticks since the group last had a leader.
-	leaderlessTicks atomic.Int64
+	// watch has the time without a leader, and why the group cannot recover by itself.
+	watch recovery.GroupWatch
 	// failedSnapshotIndex is that of the last snapshot that the disk did not take.
 	failedSnapshotIndex atomic.Uint64
 	// hasSplitRows reports the directory that keepSplitRows creates.
 	hasSplitRows atomic.Bool
-	// blockingError is why the group cannot recover by itself, or nil.
-	blockingError atomic.Pointer[error]
 	// schedule and commitAtTick belong to the host loop.
 	schedule     checkpointSchedule
 	commitAtTick uint64

@@ -60,20 +60,20 @@ func describeRetainedLog(id raftlog.GroupID, log raftStorage, removal membership
 }
 
 // serveRetainedLog answers a survivor that copies a retained log.
-func (h *Host) serveRetainedLog(sender keyspace.Replica, e route, request logChunk) {
+func (h *Host) serveRetainedLog(sender keyspace.Replica, e route, request recovery.LogChunk) {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
 	id := raftlog.GroupID{Shard: e.shard, Replica: e.to}
-	index := slices.IndexFunc(h.retainedLogs, func(retained retainedLog) bool { return retained.id == id && retained.report.Token == request.token })
+	index := slices.IndexFunc(h.retainedLogs, func(retained retainedLog) bool { return retained.id == id && retained.report.Token == request.Token })
 	if h.isClosed || index < 0 {
 		return
 	}
 	log := h.retainedLogs[index].log
 	var err error
-	h.loop.Background(func() { request, err = log.readChunk(request) }, func() {
+	h.loop.Background(func() { request, err = log.readChunk(request, maxMessageBytes) }, func() {
 		if err != nil {
 			h.config.Logger.Warn("cannot read a retained log", "shard", id.Shard, "replica", id.Replica, "error", err)
-		} else if len(request.entries) > 0 {
+		} else if len(request.Entries) > 0 {
 			h.send(sender, appendLogChunk(newMessage(kindLogChunk, e.reverse(), 0), request))
 		}
 	})
@@ -125,7 +125,7 @@ func (h *Host) deleteReplicatedLogs(survey *recovery.Survey) {
 			return false
 		}
 		// The replica that is being removed is not in h.tombstones yet.
-		if r := h.replicas[retained.id.Shard]; h.isClosed || r != nil && r.id == retained.id.Replica || !hasCommittedUnder(survey, retained.report.Membership) {
+		if r := h.replicas[retained.id.Shard]; h.isClosed || r != nil && r.id == retained.id.Replica || !survey.HasCommittedUnder(retained.report.Membership) {
 			return false
 		}
 		pathRetainedLogDeleted.Record()
@@ -135,15 +135,5 @@ func (h *Host) deleteReplicatedLogs(survey *recovery.Survey) {
 			retained.log.Drop(nil)
 		}
 		return true
-	})
-}
-
-// hasCommittedUnder reports a leader under m or a later membership. A leader reports
-// itself only after a quorum has synced an entry of its term, and so its whole log.
-func hasCommittedUnder(survey *recovery.Survey, m membership) bool {
-	return slices.ContainsFunc(survey.Servers, func(server recovery.ServerReport) bool {
-		return slices.ContainsFunc(server.Replicas, func(report recovery.ReplicaReport) bool {
-			return report.IsLeading && report.Membership.ID == m.ID && report.Membership.Epoch >= m.Epoch
-		})
 	})
 }

@@ -79,17 +79,8 @@ func (h *Host) confirmReplacement(descriptor keyspace.Descriptor) {
 		run := h.newRun([]keyspace.ShardID{descriptor.ID})
 		run.Seeds = append(run.Seeds, keyspace.ListAddresses(descriptor.Replicas)...)
 		run.Survey(nil, func(survey *recovery.Survey) {
-			var reports []recovery.ReplicaReport
-			for _, server := range survey.Servers {
-				reports = append(reports, server.Replicas...)
-			}
-			for _, leader := range reports {
-				hasDiverged := func(report recovery.ReplicaReport) bool {
-					return report.History.Compare(leader.History) == recovery.RelationDiverged
-				}
-				if leader.IsLeading && !slices.ContainsFunc(reports, hasDiverged) {
-					h.destroyReplacedStores(leader.Membership.Descriptor)
-				}
+			for _, leader := range survey.ListConsistentLeaders() {
+				h.destroyReplacedStores(leader.Membership.Descriptor)
 			}
 		})
 	})

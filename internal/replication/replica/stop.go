@@ -8,16 +8,6 @@ import (
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
-// recoveryStop is a period in which a recovery relies on this replica's log staying
-// as it is (S27 step 2). stopRaft ends it.
-type recoveryStop struct {
-	token, runID uint64
-	// deadline is when an intact replica resumes by itself.
-	deadline time.Duration
-	// force is the accepted plan, on the survivor.
-	force *pendingForce
-}
-
 // stopForRecovery passes done the token once the stop is durable, or zero if the
 // replica is not as the request describes it.
 func (r *replica) stopForRecovery(request recovery.StopRequest, done func(token uint64)) {
@@ -40,17 +30,17 @@ func (r *replica) stopForRecovery(request recovery.StopRequest, done func(token 
 		r.registration.IsCorrupt = true
 		if r.stop == nil {
 			pathDamagedStopped.Record()
-			r.stop = &recoveryStop{token: r.host.drawToken()}
+			r.stop = &recovery.ReplicaStop{Token: r.host.drawToken()}
 		}
 	case recovery.ConditionIntact, recovery.ConditionRepaired:
 		write.HardState = r.getHardState()
 		// The forced membership may never reach this replica, which a later recovery must not take for a voter.
 		r.registration.MayBeRemoved = r.registration.MayBeRemoved || request.MayBeRemoved
-		if r.stop == nil || r.stop.runID != request.RunID {
+		if r.stop == nil || r.stop.RunID != request.RunID {
 			pathRecoveryStop.Record()
 			r.stopRaft(phaseStopped)
 			r.rejoin.RestartAfterStop(request.Exempt)
-			r.stop = &recoveryStop{token: r.host.drawToken(), runID: request.RunID, deadline: r.config.Runtime.Now() + r.config.ChangeTimeout}
+			r.stop = &recovery.ReplicaStop{Token: r.host.drawToken(), RunID: request.RunID, Deadline: r.getStopDeadline()}
 		}
 	default:
 		done(0)
@@ -60,22 +50,26 @@ func (r *replica) stopForRecovery(request recovery.StopRequest, done func(token 
 	slices.Sort(declaredNodes)
 	r.registration.DeclaredNodes = slices.Compact(declaredNodes)
 	write.Metadata = r.registration.Encode()
-	token := r.stop.token
+	token := r.stop.Token
 	r.log.Append(write, func() { r.loop.Post(func() { done(token) }) })
 }
 
+func (r *replica) getStopDeadline() time.Duration {
+	return r.config.Runtime.Now() + r.config.ChangeTimeout
+}
+
 func (r *replica) isStoppedWith(token uint64) bool {
-	return r.phase == phaseStopped && r.stop.token == token
+	return r.phase == phaseStopped && r.stop.Token == token
 }
 
 // superviseStop runs on the retry timer.
 func (r *replica) superviseStop() {
 	switch {
 	case r.phase != phaseStopped:
-	case r.config.Runtime.Now() > r.stop.deadline:
+	case r.config.Runtime.Now() > r.stop.Deadline:
 		pathStopTimeout.Record()
 		r.resume()
-	case r.stop.force != nil:
+	default:
 		r.advanceForce()
 	}
 }

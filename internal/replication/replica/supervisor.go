@@ -15,26 +15,16 @@ const recoveryStaggerTicks = 3
 type supervisor struct {
 	cluster recovery.Cluster
 	// recovery paces superviseGroups, and retention superviseRetainedLogs.
-	recovery, retention attemptSchedule
-}
-
-// attemptSchedule runs one attempt at a time, with a random delay between two.
-type attemptSchedule struct {
-	isRunning bool
-	nextTick  int64
+	recovery, retention recovery.AttemptSchedule
 }
 
 // startAttempt reports whether an attempt may start. The caller then calls finishAttempt.
-func (h *Host) startAttempt(schedule *attemptSchedule) bool {
-	if h.supervisor.cluster == nil || schedule.isRunning || h.clock.GetTick() < schedule.nextTick {
-		return false
-	}
-	schedule.isRunning = true
-	return true
+func (h *Host) startAttempt(schedule *recovery.AttemptSchedule) bool {
+	return h.supervisor.cluster != nil && schedule.Start(h.clock.GetTick())
 }
 
-func (h *Host) finishAttempt(schedule *attemptSchedule) {
-	*schedule = attemptSchedule{nextTick: h.clock.GetTick() + h.clock.CountTicks(h.drawDuration(h.config.RecoveryDelay/2))}
+func (h *Host) finishAttempt(schedule *recovery.AttemptSchedule) {
+	schedule.Finish(h.clock.GetTick() + h.clock.CountTicks(h.drawDuration(h.config.RecoveryDelay/2)))
 }
 
 func (h *Host) newRun(shards []keyspace.ShardID) *recovery.Run {
@@ -57,16 +47,16 @@ func (h *Host) superviseGroups() {
 	isDue := false
 	for _, r := range h.listReplicas() {
 		state := r.getPublishedState()
+		leaderlessTicks := r.watch.ObserveTick(state.hasLeader)
 		if state.hasLeader {
-			r.leaderlessTicks.Store(0)
-			r.blockingError.Store(nil)
 			if r.hasSplitRows.Load() {
 				h.postToReplica(r.shard, (*replica).releaseSplitRows)
 			}
 			continue
 		}
 		shards = append(shards, r.shard)
-		isDue = r.leaderlessTicks.Add(1) > h.clock.CountTicks(h.config.RecoveryDelay)+recoveryStaggerTicks*h.countPrecedingNodes(state.membership.Descriptor) || isDue
+		staggerTicks := recoveryStaggerTicks * h.countPrecedingNodes(state.membership.Descriptor)
+		isDue = isDue || leaderlessTicks > h.clock.CountTicks(h.config.RecoveryDelay)+staggerTicks
 	}
 	if isDue && h.startAttempt(&h.supervisor.recovery) {
 		h.newRun(shards).Execute(h.finishRecovery)
@@ -97,10 +87,9 @@ func (h *Host) finishRecovery(results []recovery.Result) {
 				continue // The survey has met this replica between two phases, which refutes no earlier error.
 			}
 		}
-		if recovery.GetRemedy(err) == "" {
-			r.blockingError.Store(nil)
-		} else if former := r.blockingError.Swap(&err); former == nil || isNewBlockingError(err, *former) {
-			r.logger.Warn("the shard has no leader, and cannot recover by itself", "reason", err, "remedy", recovery.GetRemedy(err))
+		if r.watch.ObserveResult(err) {
+			r.logger.Warn("the shard has no leader, and cannot recover by itself",
+				"code", recovery.GetCode(err), "reason", err, "remedy", recovery.GetRemedy(err))
 		}
 	}
 }
@@ -114,26 +103,4 @@ func (r *replica) sendMembershipTo(addresses []keyspace.Address) {
 			r.announceOwnSplit(member)
 		}
 	}
-}
-
-// isNewBlockingError reports whether err has another kind than former, or names another silent server.
-func isNewBlockingError(err, former error) bool {
-	return !errors.Is(former, getSentinel(err)) || len(listSilentServers(err, listSilentServers(former, nil))) > 0
-}
-
-// getSentinel returns the kind of a recovery's error, without its details.
-func getSentinel(err error) error {
-	if wrapped := errors.Unwrap(err); wrapped != nil {
-		return wrapped
-	}
-	return err
-}
-
-// listSilentServers returns the addresses that err names, if it is a recovery.SilenceError, except those in excluded.
-func listSilentServers(err error, excluded []keyspace.Address) []keyspace.Address {
-	silence, isSilence := errors.AsType[*recovery.SilenceError](err)
-	if !isSilence {
-		return nil
-	}
-	return slices.DeleteFunc(slices.Clone(silence.Addresses), func(address keyspace.Address) bool { return slices.Contains(excluded, address) })
 }

@@ -167,7 +167,7 @@ func (r *replica) buildReport() recovery.ReplicaReport {
 	}
 	report.MayBeRemoved, report.DeclaredNodes = r.registration.MayBeRemoved, r.registration.DeclaredNodes
 	if r.stop != nil {
-		report.Token = r.stop.token
+		report.Token = r.stop.Token
 	}
 	if r.log.IsIncomplete() {
 		report.MarkIncomplete()
