@@ -126,7 +126,7 @@ func TestRejoinEndsThePlannedRemovalOfAnAbandonedRecovery(t *testing.T) {
 	c.RunFor(time.Second)
 	c.partition(n)
 	r, token := n.host.replicas[firstShard], uint64(0)
-	stop := &recovery.StopRequest{Shard: firstShard, Replica: r.id, Process: n.host.process, LastEntry: r.log.getLastEntry(), MayBeRemoved: true}
+	stop := &recovery.StopRequest{Shard: firstShard, Replica: r.id, Process: n.host.process, LastEntry: r.log.GetLastEntry(), MayBeRemoved: true}
 	n.host.HandleRecovery(recovery.Request{Stop: stop}, func(response recovery.Response) { token = response.Token })
 	c.waitUntil("the stop", func() bool { return token != 0 })
 	isReportedAfterRestart := func() bool {

@@ -92,7 +92,7 @@ func TestReplicaRemovedWhileAbsentDeletesItself(t *testing.T) {
 // The survivors need the removed voter until they learn that its removal has committed.
 func TestRemovedVoterReportsCommitOfItsRemoval(t *testing.T) {
 	c := newCluster(t, clusterOptions{voterCount: 4})
-	removalIndex := c.nodes[0].getLog().getLastIndex() + 1
+	removalIndex := c.nodes[0].getLog().GetLastIndex() + 1
 	c.Intercept(func(message simenv.Message) bool {
 		return getKind(message) != kindHeartbeat && decodeRaftMessage(message).GetCommit() < removalIndex
 	})
@@ -184,7 +184,7 @@ func TestLeaderCommitsItsOwnRemoval(t *testing.T) {
 		return m.GetType() != raftpb.MsgAppResp || m.GetReject() || message.From == c.nodes[2].Address()
 	})
 	c.nodes[0].host.ApplyChange(Change{Kind: Remove, ShardID: firstShard, Epoch: 1, NodeID: c.nodes[1].id}, ignoreResult)
-	c.waitUntil("the entry", func() bool { return c.nodes[1].getLog().getLastIndex() > c.nodes[1].getStatus(firstShard).CommitIndex })
+	c.waitUntil("the entry", func() bool { return c.nodes[1].getLog().GetLastIndex() > c.nodes[1].getStatus(firstShard).CommitIndex })
 	c.nodes[0].Kill()
 	c.Intercept(func(message simenv.Message) bool {
 		return decodeRaftMessage(message).GetType() != raftpb.MsgPreVote || message.From == c.nodes[1].Address() || len(c.nodes[1].machines) == 0

@@ -123,7 +123,7 @@ func (r *replica) truncateLog(pinnedIndex uint64) {
 		pathForcedTruncation.Record()
 		index = pinnedIndex
 	}
-	if index = min(index, r.checkpoint.index); index > r.log.getTruncatedIndex() {
+	if index = min(index, r.checkpoint.index); index > r.log.GetTruncatedIndex() {
 		r.log.Append(raftlog.Write{Truncate: index}, nil)
 	}
 }

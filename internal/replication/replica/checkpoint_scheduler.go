@@ -55,7 +55,7 @@ func (h *Host) scheduleCheckpoints() {
 	runningCount, waitingBytes := 0, 0
 	for _, r := range h.listReplicas() {
 		state, pinnedIndex := r.getPublishedState(), pinnedIndexes[raftlog.GroupID{Shard: r.shard, Replica: r.id}]
-		if state.isRunning && min(max(r.retainedIndex.Load(), pinnedIndex), state.checkpointIndex) > r.log.getTruncatedIndex() {
+		if state.isRunning && min(max(r.retainedIndex.Load(), pinnedIndex), state.checkpointIndex) > r.log.GetTruncatedIndex() {
 			r.loop.Post(func() { r.truncateLog(pinnedIndex) })
 		}
 		r.log.SetNeededAfter(min(state.appliedIndex, r.retainedIndex.Load()))

@@ -21,6 +21,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
 	"github.com/jorvik-market/jorvik/internal/replication/codec"
+	"github.com/jorvik-market/jorvik/internal/replication/grouplog"
 	"github.com/jorvik-market/jorvik/internal/replication/peer"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
@@ -164,7 +165,7 @@ func (n *testNode) getStatus(shard keyspace.ShardID) Status {
 	return Status{}
 }
 
-func (n *testNode) getLog() *raftStorage { return &n.host.replicas[firstShard].log }
+func (n *testNode) getLog() *grouplog.Log { return &n.host.replicas[firstShard].log }
 
 func (c *cluster) recordValue(position keyspace.Position, index int, value uint64) {
 	values := &c.history[position]

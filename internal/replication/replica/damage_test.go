@@ -43,7 +43,7 @@ func TestDamagedLogThatCannotBeCopiedBlocksTheRecovery(t *testing.T) {
 	image := c.nodes[1].copyDisk()
 	c.nodes[2].Pause()
 	stopLoad := c.startLoad(2*time.Millisecond, 2000)
-	c.waitUntil("a truncation", func() bool { return c.nodes[0].getLog().getTruncatedIndex() > c.nodes[2].getLog().getLastIndex() })
+	c.waitUntil("a truncation", func() bool { return c.nodes[0].getLog().GetTruncatedIndex() > c.nodes[2].getLog().GetLastIndex() })
 	stopLoad()
 	c.nodes[0].failMachine(firstShard, storage.ErrCorrupt)
 	c.nodes[1].restoreDisk(image)

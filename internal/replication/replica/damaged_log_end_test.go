@@ -255,7 +255,7 @@ func TestAcceptedLossJoinsLogsThatAreDamagedAtDifferentEntries(t *testing.T) {
 	c.lastValue = 0x1122334455667700
 	c.writeMany(3 * positionCount)
 	c.waitForConvergence()
-	lastIndex := c.nodes[0].getLog().getLastIndex()
+	lastIndex := c.nodes[0].getLog().GetLastIndex()
 	for i, n := range slices.Backward(c.nodes) {
 		n.flipBitInEntry(lastIndex - 5*uint64(i+1))
 	}

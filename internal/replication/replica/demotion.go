@@ -46,7 +46,7 @@ func (r *replica) isSendSuppressed(id keyspace.ReplicaID) bool {
 
 // readLoggedDescriptor sets r.logged. It reports false if Raft has stopped.
 func (r *replica) readLoggedDescriptor() bool {
-	memberships, err := r.log.listMemberships(r.applied.Index)
+	memberships, err := r.log.ListMemberships(r.applied.Index)
 	if err != nil {
 		r.handleStoreFailure(err)
 		return false

@@ -17,7 +17,7 @@ func TestCommitAfterRemovalDoesNotDependOnRemovedVoter(t *testing.T) {
 	leader := c.nodes[0]
 	r := leader.host.replicas[firstShard]
 	c.write(0)
-	commandIndex := leader.getLog().getLastIndex() + 1
+	commandIndex := leader.getLog().GetLastIndex() + 1
 	c.Intercept(func(message simenv.Message) bool {
 		m := decodeRaftMessage(message)
 		if message.To != c.nodes[1].Address() || m.GetType() != raftpb.MsgApp || len(m.Entries) == 0 {
@@ -30,7 +30,7 @@ func TestCommitAfterRemovalDoesNotDependOnRemovedVoter(t *testing.T) {
 	r.bufferedBytes += 1 << 40
 	leader.host.bufferedBytes.Add(1 << 40)
 	leader.host.ApplyChange(Change{Kind: Remove, ShardID: firstShard, Epoch: 1, NodeID: c.nodes[2].id}, ignoreResult)
-	c.RunUntil(func() bool { return leader.getLog().getLastIndex() == commandIndex }, time.Second)
+	c.RunUntil(func() bool { return leader.getLog().GetLastIndex() == commandIndex }, time.Second)
 	c.RunUntil(func() bool { return r.commitIndex == commandIndex }, time.Second)
 	c.RunFor(time.Millisecond)
 	require.True(t, r.isApplyPaused)

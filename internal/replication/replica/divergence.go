@@ -13,7 +13,7 @@ func (r *replica) contradictsCommit(message *raftpb.Message) bool {
 		return false
 	}
 	previous := entryID{Index: message.GetIndex(), Term: message.GetLogTerm()}
-	return !r.log.hasEntry(previous) && r.getHistory().Excludes(previous)
+	return !r.log.HasEntry(previous) && r.getHistory().Excludes(previous)
 }
 
 // recordDivergence takes in the report of a peer with another history, and starts to supervise one that is new.

@@ -114,7 +114,7 @@ func TestIdleGroupSendsOnlyNodeHeartbeats(t *testing.T) {
 		r := n.host.replicas[firstShard]
 		require.False(t, r.isTimerArmed)
 		require.Nil(t, r.election.timer)
-		require.Equal(t, r.applied.Index, r.log.getTruncatedIndex(), "an idle group checkpoints and truncates")
+		require.Equal(t, r.applied.Index, r.log.GetTruncatedIndex(), "an idle group checkpoints and truncates")
 	}
 }
 

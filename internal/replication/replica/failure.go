@@ -69,7 +69,7 @@ func (r *replica) markLost(err error) {
 	}
 	pathReplicaLost.Record()
 	r.logger.Error("the replica's data is unusable; waiting to be rebuilt from its peers", "error", err)
-	r.isLogReadable = !errors.Is(err, raftlog.ErrCorrupt) && !errors.Is(err, raftlog.ErrUnreadable) && r.log.isReadableWithoutStore()
+	r.isLogReadable = !errors.Is(err, raftlog.ErrCorrupt) && !errors.Is(err, raftlog.ErrUnreadable) && r.log.IsReadableWithoutStore()
 	r.stopRaft(phaseLost)
 	r.releaseResources()
 }

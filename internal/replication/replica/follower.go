@@ -217,17 +217,17 @@ func (r *replica) hasFollowerQuorum(descriptor keyspace.Descriptor, isCounted fu
 
 // fetchMissedEntries reads one message's worth of uncached entries for a follower that lags.
 func (r *replica) fetchMissedEntries() {
-	l, firstIndex := r.leadership, r.log.missedIndex
+	l, firstIndex := r.leadership, r.log.MissedIndex
 	if firstIndex == 0 || l.isFetching {
 		return
 	}
-	r.log.missedIndex = 0
+	r.log.MissedIndex = 0
 	if !slices.ContainsFunc(l.followers, func(f *follower) bool { return f.next == firstIndex && r.isAwaited(f) }) {
 		return
 	}
 	pathLogFetch.Record()
 	l.isFetching = true
-	group, endIndex := r.log.Group, r.log.getLastIndex()+1
+	group, endIndex := r.log.Group, r.log.GetLastIndex()+1
 	var entries []*raftpb.Entry
 	r.runInBackground(func() (err error) {
 		entries, err = group.Entries(firstIndex, endIndex, maxMessageBytes)
@@ -261,7 +261,7 @@ func (r *replica) discardUnreadableEntries(err error) {
 }
 
 func (r *replica) sendFetchedEntries(entries []*raftpb.Entry) {
-	r.log.fetched = entries
+	r.log.Fetched = entries
 	r.refreshFollowers()
 	for _, f := range r.leadership.followers {
 		if f.next != entries[0].GetIndex() {
@@ -272,12 +272,12 @@ func (r *replica) sendFetchedEntries(entries []*raftpb.Entry) {
 			r.node.sendAppend(f.ID, r.term) // Its miss starts the next fetch.
 		}
 	}
-	r.log.fetched = nil
+	r.log.Fetched = nil
 }
 
 // findRetainedIndex returns the index after which some follower can still use the log.
 func (r *replica) findRetainedIndex() uint64 {
-	retainedIndex, truncatedIndex := r.commitIndex, r.log.getTruncatedIndex()
+	retainedIndex, truncatedIndex := r.commitIndex, r.log.GetTruncatedIndex()
 	for _, f := range r.leadership.followers {
 		switch {
 		case f.snapshot != nil:

@@ -24,7 +24,7 @@ func (r *replica) beginForce(request recovery.ForceRequest) (isAccepted bool) {
 		pathStalePlan.Record()
 		return false
 	}
-	if r.stop.AcceptPlan(request, r.log.getLastIndex()) {
+	if r.stop.AcceptPlan(request, r.log.GetLastIndex()) {
 		r.advanceForce()
 	}
 	return true
@@ -100,7 +100,7 @@ func (r *replica) receiveLogRequest(sender keyspace.Replica, request recovery.Lo
 		return
 	}
 	r.runInBackground(func() (err error) {
-		request, err = r.log.readChunk(request, maxMessageBytes)
+		request, err = r.log.ReadChunk(request, maxMessageBytes)
 		return err
 	}, func(err error) {
 		switch {

@@ -62,7 +62,7 @@ func (g *machineGroup) ObserveCommit(term, index uint64) {
 		return
 	}
 	// A later entry that does not continue the commit follows a loss that an operator has accepted.
-	if recovery.CompareEntries(commit, r.log.getLastEntry()) > 0 && recovery.CompareEntries(commit, r.membership.Entry) > 0 {
+	if recovery.CompareEntries(commit, r.log.GetLastEntry()) > 0 && recovery.CompareEntries(commit, r.membership.Entry) > 0 {
 		r.rejoin.ObserveCommit(commit, r.summarizeLog())
 	}
 }

@@ -41,14 +41,14 @@ func handleBodyWithHistory[T any](e envelope, read func(*wire.Reader) T, handle 
 // getHistoryThrough returns the history of this replica's own entries, up to a committed index.
 func (r *replica) getHistoryThrough(index uint64) recovery.History {
 	history := r.checkpoint.history
-	if !r.log.hasEntry(history.GetLast()) {
+	if !r.log.HasEntry(history.GetLast()) {
 		// The store, which has the earlier terms, is not open or is empty.
-		if r.log.getTruncatedEntry().Term == 0 || r.log.checkWithoutStore() != nil {
+		if r.log.GetTruncatedEntry().Term == 0 || r.log.CheckWithoutStore() != nil {
 			return recovery.History{}
 		}
-		history = recovery.History{Log: recovery.Log{Start: r.log.getTruncatedEntry()}, IsTrimmed: true}
+		history = recovery.History{Log: recovery.Log{Start: r.log.GetTruncatedEntry()}, IsTrimmed: true}
 	}
-	return history.Extend(r.log.summarizeAfter(history.GetLast())).TruncateAfter(index).TrimTerms(maxHistoryTerms)
+	return history.Extend(r.log.SummarizeAfter(history.GetLast())).TruncateAfter(index).TrimTerms(maxHistoryTerms)
 }
 
 func (r *replica) getHistory() recovery.History { return r.getHistoryThrough(r.getCommitIndex()) }

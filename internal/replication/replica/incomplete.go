@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
+	"github.com/jorvik-market/jorvik/internal/replication/grouplog"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
@@ -12,14 +13,14 @@ import (
 func (r *replica) alignLog(applied entryID) error {
 	cause := r.log.CheckRecoverable(applied.Index)
 	if cause == nil {
-		err := r.log.alignWithCheckpoint(applied)
+		err := r.log.AlignWithCheckpoint(applied)
 		if err == nil {
 			r.log.DiscardFragments()
 		}
 		return err
 	}
-	if truncatedIndex := r.log.getTruncatedIndex(); applied.Index == 0 || applied.Index < truncatedIndex && r.log.GetLostIndex() < truncatedIndex {
-		return newOldCheckpointError(truncatedIndex, applied.Index)
+	if truncatedIndex := r.log.GetTruncatedIndex(); applied.Index == 0 || applied.Index < truncatedIndex && r.log.GetLostIndex() < truncatedIndex {
+		return grouplog.NewOldCheckpointError(truncatedIndex, applied.Index)
 	}
 	pathReplicaLost.Record()
 	r.logger.Error("the replica's data is unusable; waiting to be rebuilt from its peers, and keeping the entries before the damage", "error", cause)
@@ -32,11 +33,11 @@ func (r *replica) alignLog(applied entryID) error {
 
 // retainFragments offers the entries after the damage to an accepted loss. Another replica's log may reach them.
 func (r *replica) retainFragments(applied entryID) {
-	id, own := raftlog.GroupID{Shard: r.shard, Replica: r.id}, r.log.summarizeAfter(applied)
+	id, own := raftlog.GroupID{Shard: r.shard, Replica: r.id}, r.log.SummarizeAfter(applied)
 	var fragments []retainedLog
 	for _, view := range r.log.OpenFragments() {
-		log := raftStorage{Group: view}
-		if log.getTruncatedEntry().Term == 0 || recovery.CompareEntries(log.getLastEntry(), own.GetLast()) <= 0 {
+		log := grouplog.Log{Group: view}
+		if log.GetTruncatedEntry().Term == 0 || recovery.CompareEntries(log.GetLastEntry(), own.GetLast()) <= 0 {
 			continue
 		}
 		// A plan has no way to make the survivor its own source.

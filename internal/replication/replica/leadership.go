@@ -57,7 +57,7 @@ type confirmation struct {
 }
 
 func (r *replica) beginLeadership() {
-	lastIndex := r.log.getLastIndex()
+	lastIndex := r.log.GetLastIndex()
 	r.leadership = &leadership{
 		firstIndex: lastIndex, lastIndex: lastIndex, urgentIndex: lastIndex,
 		pastCommits: [maxLearnerLag + 1]uint64(slices.Repeat([]uint64{lastIndex}, maxLearnerLag+1)), startTick: r.host.clock.GetTick(),
@@ -125,7 +125,7 @@ func (r *replica) startConfirmationRound() {
 		return
 	}
 	round := uint64(0)
-	if l.lastIndex <= r.log.getLastIndex() {
+	if l.lastIndex <= r.log.GetLastIndex() {
 		if !l.needsRound() {
 			return
 		}

@@ -22,8 +22,8 @@ func (v localView) GetMembership() membership         { return v.r.membership }
 func (v localView) GetApplied() (entryID, membership) { return v.r.applied, v.r.appliedMembership }
 func (v localView) GetCommitIndex() uint64            { return v.r.getCommitIndex() }
 func (v localView) SummarizeLog() recovery.Log        { return v.r.summarizeLog() }
-func (v localView) GetLastEntry() entryID             { return v.r.log.getLastEntry() }
-func (v localView) HasEntry(entry entryID) bool       { return v.r.log.hasEntry(entry) }
+func (v localView) GetLastEntry() entryID             { return v.r.log.GetLastEntry() }
+func (v localView) HasEntry(entry entryID) bool       { return v.r.log.HasEntry(entry) }
 func (v localView) GetMissingCommit() entryID         { return v.r.rejoin.MissingCommit }
 func (v localView) IsCorrupt() bool                   { return v.r.isCorrupt() }
 func (v localView) IsInRaft() bool                    { return v.r.node != nil }
@@ -35,7 +35,7 @@ func (v localView) GetHistoryThrough(index uint64) recovery.History {
 
 func (v localView) HasProposal(entry entryID) bool {
 	log := &v.r.log
-	return entry.Index > log.getTruncatedIndex() && log.hasEntry(entry) &&
+	return entry.Index > log.GetTruncatedIndex() && log.HasEntry(entry) &&
 		!slices.Contains(log.ListConfChanges(entry.Index-1), entry.Index)
 }
 

@@ -15,7 +15,7 @@ import (
 )
 
 // flipBitInLastEntry kills the node after its log's next summary, and damages the frame of its last entry.
-func (n *testNode) flipBitInLastEntry() { n.flipBitInEntry(n.getLog().getLastIndex()) }
+func (n *testNode) flipBitInLastEntry() { n.flipBitInEntry(n.getLog().GetLastIndex()) }
 
 func (n *testNode) flipBitInEntry(index uint64) {
 	t, log := n.cluster.t, n.getLog()
@@ -71,17 +71,17 @@ func TestReplicaLoadsOnlyIfItsCheckpointCoversTheDamage(t *testing.T) {
 	c.writeMany(5)
 	c.waitForConvergence()
 	n := c.nodes[2]
-	last := n.getLog().getLastEntry()
+	last := n.getLog().GetLastEntry()
 	n.flipBitInLastEntry()
 	n.start()
 
 	log := n.getLog()
 	require.NoError(t, log.CheckIntegrity())
-	require.Equal(t, last, log.getLastEntry())
-	err := log.alignWithCheckpoint(entryID{Index: last.Index - 1, Term: last.Term})
+	require.Equal(t, last, log.GetLastEntry())
+	err := log.AlignWithCheckpoint(entryID{Index: last.Index - 1, Term: last.Term})
 	require.ErrorIs(t, err, raftlog.ErrCorrupt)
 	require.NotErrorIs(t, err, storage.ErrCorrupt)
-	require.NoError(t, log.alignWithCheckpoint(last))
+	require.NoError(t, log.AlignWithCheckpoint(last))
 
 	c.waitUntil("the replica is lost", func() bool { return n.getStatus(firstShard).IsCorrupt && c.findFollowerStatus(0, n).IsLost })
 	c.writeMany(5)
@@ -108,7 +108,7 @@ func TestRepeatedRestartsKeepTheReplayBounded(t *testing.T) {
 		c.RunFor(2 * time.Second)
 		state := n.host.replicas[firstShard].getPublishedState()
 		require.True(t, state.isRunning)
-		replayedSize := (n.getLog().getLastIndex() - state.checkpointIndex) * entrySize
+		replayedSize := (n.getLog().GetLastIndex() - state.checkpointIndex) * entrySize
 		require.Less(t, replayedSize, uint64(replaySize*overdueUrgency), "restart %d", restart)
 		n.Kill()
 		n.start()

@@ -158,7 +158,7 @@ func (r *replica) switchMembership(m membership) {
 // deletes itself at once; if the leader then fails, the others may need this to
 // learn that they no longer depend on that vote.
 func (r *replica) commitKnownEntry(committed entryID) {
-	if r.node != nil && committed.Index > r.commitIndex && r.log.hasEntry(committed) && r.node.commitWithoutLeader(committed.Index) {
+	if r.node != nil && committed.Index > r.commitIndex && r.log.HasEntry(committed) && r.node.commitWithoutLeader(committed.Index) {
 		pathCommitFromMembership.Record()
 	}
 }

@@ -70,7 +70,7 @@ func (r *replica) admitPreVote(message *raftpb.Message) bool {
 // other, the one with the older log, or else the higher ID, yields.
 func (r *replica) admitPreCandidate(message *raftpb.Message) bool {
 	id, support := keyspace.ReplicaID(message.GetFrom()), r.election.support
-	logOrder := recovery.CompareEntries(entryID{Index: message.GetIndex(), Term: message.GetLogTerm()}, r.log.getLastEntry())
+	logOrder := recovery.CompareEntries(entryID{Index: message.GetIndex(), Term: message.GetLogTerm()}, r.log.GetLastEntry())
 	if logOrder < 0 && r.election.attemptCount == 0 && r.election.termCount == 0 && r.election.support.candidateID == 0 {
 		r.setElectionTimer(0) // The voter whose turn came first cannot win.
 	}

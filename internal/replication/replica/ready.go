@@ -34,7 +34,7 @@ func (r *replica) startRaft() {
 	// Raft takes the whole log for durable, so its responses queue behind this write.
 	r.appendToLog(raftlog.Write{HardState: state, Sync: true}, nil)
 
-	r.log.confState = newConfState(r.appliedMembership.Descriptor)
+	r.log.ConfState = newConfState(r.appliedMembership.Descriptor)
 	node, err := raft.NewRawNode(newRaftConfig(r.id, &r.log, r.applied.Index, r.config.MaxUncommittedBytes, r.logger))
 	if err != nil {
 		panic(fmt.Sprintf("replica: start Raft for shard %d: %v", r.shard, err))
@@ -113,7 +113,7 @@ func (r *replica) receiveFromLeader(sender keyspace.Replica, message *raftpb.Mes
 	// Raft trusts a heartbeat's commit index without comparing logs. One that was delayed may rest on
 	// an acknowledgement that this disk has forgotten, and its sender may have stepped down before
 	// S15 asked it. An entry of the sender's term proves that the logs match up to there.
-	if commit := (entryID{Index: message.GetCommit(), Term: message.GetTerm()}); message.GetType() == raftpb.MsgHeartbeat && commit.Index > r.commitIndex && !r.log.hasEntry(commit) {
+	if commit := (entryID{Index: message.GetCommit(), Term: message.GetTerm()}); message.GetType() == raftpb.MsgHeartbeat && commit.Index > r.commitIndex && !r.log.HasEntry(commit) {
 		pathUnverifiedCommit.Record()
 		message.Commit = nil
 		if !r.histories.IsConsistent(sender.Address) {
@@ -130,7 +130,7 @@ func (r *replica) receiveFromLeader(sender keyspace.Replica, message *raftpb.Mes
 
 // callWithDiskReads reports whether call succeeded; otherwise Raft has stopped.
 func (r *replica) callWithDiskReads(call func()) bool {
-	err := r.log.callWithDiskReads(call)
+	err := r.log.CallWithDiskReads(call)
 	if err != nil {
 		r.handleStoreFailure(fmt.Errorf("read the Raft log: %w", err))
 	}

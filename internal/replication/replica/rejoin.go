@@ -85,7 +85,7 @@ func (r *replica) receiveRejoinRequest(sender keyspace.Replica, sequence uint64)
 		// The heartbeat follows the response, and resumes replication.
 		r.node.sendHeartbeats()
 		r.refreshFollowers()
-		if response.MatchEntry = r.log.getEntryID(f.match); f.match >= r.leadership.firstIndex {
+		if response.MatchEntry = r.log.GetEntryID(f.match); f.match >= r.leadership.firstIndex {
 			response.MatchEntry.Term = r.term
 		}
 	}
@@ -166,7 +166,7 @@ func (r *replica) enterRaft(term uint64) {
 	r.log.Append(write, nil)
 	// A group that has had no leader has no history that a copy could share. The old copy
 	// of a sole voter leads without asking anyone, and must not outrank the group's present leader.
-	r.needsUniqueTerm = r.log.getLastIndex() > 1 && len(r.membership.ListVoters()) > 1
+	r.needsUniqueTerm = r.log.GetLastIndex() > 1 && len(r.membership.ListVoters()) > 1
 	if r.rejoin.Stage == recovery.StageBelowFloor {
 		pathRejoinBelowFloor.Record()
 	}

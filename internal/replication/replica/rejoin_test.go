@@ -71,11 +71,11 @@ func TestOldDiskWithLongerLogFromEarlierTerm(t *testing.T) {
 		c.nodes[0].machines[firstShard].write(0, 0, func() {})
 	}
 	c.RunFor(100 * time.Millisecond)
-	image, staleLastIndex := c.nodes[0].copyDisk(), c.nodes[0].getLog().getLastIndex()
+	image, staleLastIndex := c.nodes[0].copyDisk(), c.nodes[0].getLog().GetLastIndex()
 	c.write(0)
 	c.Heal()
 	c.waitForConvergence()
-	require.Less(t, c.nodes[0].getLog().getLastIndex(), staleLastIndex)
+	require.Less(t, c.nodes[0].getLog().GetLastIndex(), staleLastIndex)
 
 	getBumpCount, getGuardCount := watchPath("rejoin_old_disk"), watchPath("rejoin_unverified_commit")
 	c.nodes[0].restoreDisk(image)
@@ -376,7 +376,7 @@ func TestEntryOnlyAtPromotedLearnerDoesNotBlockElections(t *testing.T) {
 	c.changeMember(AddLearner, learner)
 	c.waitForConvergence()
 	c.waitUntil("the learner to catch up", func() bool { return c.findFollowerStatus(0, learner).IsCaughtUp })
-	promotionIndex := leader.getLog().getLastIndex() + 1
+	promotionIndex := leader.getLog().GetLastIndex() + 1
 	c.Intercept(func(message simenv.Message) bool {
 		m := decodeRaftMessage(message)
 		return m.GetType() != raftpb.MsgAppResp && (message.To == learner.Address() || m.GetIndex() < promotionIndex)
@@ -389,7 +389,7 @@ func TestEntryOnlyAtPromotedLearnerDoesNotBlockElections(t *testing.T) {
 	leader.LosePower()
 	c.Intercept(nil)
 	leader.start()
-	require.Equal(t, promotionIndex, leader.getLog().getLastIndex())
+	require.Equal(t, promotionIndex, leader.getLog().GetLastIndex())
 	c.write(0)
 }
 

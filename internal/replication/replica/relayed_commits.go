@@ -25,8 +25,8 @@ func (r *replica) describeRelayedCommits() (*recovery.RelayedCommits, error) {
 	if r.getCondition() != recovery.ConditionIntact && r.phase != phaseExcluded && !r.hasExcludedStore() || !r.isInitialized() {
 		return relayed, nil
 	}
-	logged, err := r.log.listMemberships(r.applied.Index)
-	relayed.LastEntry, relayed.Descriptors = r.log.getLastEntry(), []keyspace.Descriptor{r.appliedMembership.Descriptor}
+	logged, err := r.log.ListMemberships(r.applied.Index)
+	relayed.LastEntry, relayed.Descriptors = r.log.GetLastEntry(), []keyspace.Descriptor{r.appliedMembership.Descriptor}
 	for _, m := range logged {
 		if m.Entry.Index <= r.getCommitIndex() {
 			relayed.Descriptors = nil

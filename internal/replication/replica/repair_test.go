@@ -17,7 +17,7 @@ func (n *testNode) recordDamage() {
 	r, token := n.host.replicas[firstShard], uint64(0)
 	n.failMachine(firstShard, storage.ErrCorrupt)
 	n.cluster.RunFor(time.Millisecond)
-	stop := &recovery.StopRequest{Shard: firstShard, Replica: r.id, Process: n.host.process, LastEntry: r.log.getLastEntry()}
+	stop := &recovery.StopRequest{Shard: firstShard, Replica: r.id, Process: n.host.process, LastEntry: r.log.GetLastEntry()}
 	n.host.HandleRecovery(recovery.Request{Stop: stop}, func(response recovery.Response) { token = response.Token })
 	n.cluster.waitUntil("the stop", func() bool { return token != 0 })
 }

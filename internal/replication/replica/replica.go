@@ -14,6 +14,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
 	"github.com/jorvik-market/jorvik/internal/replication/codec"
+	"github.com/jorvik-market/jorvik/internal/replication/grouplog"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
@@ -52,7 +53,7 @@ type replica struct {
 	id     keyspace.ReplicaID
 	loop   loop.Loop
 	logger *slog.Logger
-	log    raftStorage
+	log    grouplog.Log
 
 	phase phase
 	// isNew is true while the replica is known to have no store.
@@ -163,7 +164,7 @@ func newReplica(h *Host, id keyspace.ReplicaID, record codec.Registration) *repl
 		host: h, config: &h.config, shard: m.ID, id: id, membership: m, registration: record, unconfirmedParent: record.Parent,
 		loop:         h.config.Runtime.NewLoop(fmt.Sprintf("shard-%d", m.ID)),
 		logger:       h.config.Logger.With("shard", m.ID, "replica", id),
-		log:          raftStorage{Group: h.log.OpenGroup(raftlog.GroupID{Shard: m.ID, Replica: id})},
+		log:          grouplog.Log{Group: h.log.OpenGroup(raftlog.GroupID{Shard: m.ID, Replica: id})},
 		contacts:     map[keyspace.ReplicaID]keyspace.Replica{},
 		goneReplicas: map[keyspace.ReplicaID]bool{},
 		published:    publishedState{membership: m, heldRange: m.Range, unconfirmedParent: record.Parent, isOpening: true},

@@ -6,6 +6,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
+	"github.com/jorvik-market/jorvik/internal/replication/grouplog"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
@@ -14,7 +15,7 @@ import (
 // commits. It never changes, and is deleted once the group has committed again (S14).
 type retainedLog struct {
 	id  raftlog.GroupID
-	log raftStorage
+	log grouplog.Log
 	// report has the membership that removed the replica. It is ConditionLost if the log is unreadable.
 	report recovery.ReplicaReport
 	// owner is nil unless log is a fragment of an incomplete replica's log, which lasts as long as owner keeps it.
@@ -23,8 +24,8 @@ type retainedLog struct {
 
 // retainLog blocks on the disk. It records the log of a tombstone, if that still has entries.
 func (h *Host) retainLog(id raftlog.GroupID, removal membership) {
-	log := raftStorage{Group: h.log.OpenGroup(id)}
-	if log.getLastIndex() == log.getTruncatedIndex() {
+	log := grouplog.Log{Group: h.log.OpenGroup(id)}
+	if log.GetLastIndex() == log.GetTruncatedIndex() {
 		return
 	}
 	pathLogRetained.Record()
@@ -35,17 +36,17 @@ func (h *Host) retainLog(id raftlog.GroupID, removal membership) {
 }
 
 // describeRetainedLog blocks on the disk.
-func describeRetainedLog(id raftlog.GroupID, log raftStorage, removal membership, token uint64) recovery.ReplicaReport {
+func describeRetainedLog(id raftlog.GroupID, log grouplog.Log, removal membership, token uint64) recovery.ReplicaReport {
 	report := recovery.ReplicaReport{
 		ID: id.Replica, Condition: recovery.ConditionDamaged, Token: token,
 		// The removal may follow splits that this log lacks.
 		CommittedRange: keyspace.Range{Start: removal.Range.Start, End: math.MaxUint64},
 		State: recovery.State{
-			Term: log.HardState().GetTerm(), Log: log.summarizeAfter(log.getTruncatedEntry()), Membership: removal,
-			Commit: log.getEntryID(max(log.HardState().GetCommit(), log.getTruncatedIndex())),
+			Term: log.HardState().GetTerm(), Log: log.SummarizeAfter(log.GetTruncatedEntry()), Membership: removal,
+			Commit: log.GetEntryID(max(log.HardState().GetCommit(), log.GetTruncatedIndex())),
 		},
 	}
-	memberships, err := log.listMemberships(0)
+	memberships, err := log.ListMemberships(0)
 	for _, m := range memberships {
 		if m.Entry.Index > report.Commit.Index {
 			report.Pending = append(report.Pending, m.Descriptor)
@@ -53,7 +54,7 @@ func describeRetainedLog(id raftlog.GroupID, log raftStorage, removal membership
 			report.CommittedRange = m.Range
 		}
 	}
-	if err != nil || !log.isReadableWithoutStore() {
+	if err != nil || !log.IsReadableWithoutStore() {
 		report.Condition = recovery.ConditionLost
 	}
 	return report
@@ -70,7 +71,7 @@ func (h *Host) serveRetainedLog(sender keyspace.Replica, e route, request recove
 	}
 	log := h.retainedLogs[index].log
 	var err error
-	h.loop.Background(func() { request, err = log.readChunk(request, maxMessageBytes) }, func() {
+	h.loop.Background(func() { request, err = log.ReadChunk(request, maxMessageBytes) }, func() {
 		if err != nil {
 			h.config.Logger.Warn("cannot read a retained log", "shard", id.Shard, "replica", id.Replica, "error", err)
 		} else if len(request.Entries) > 0 {

@@ -9,6 +9,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
+	"github.com/jorvik-market/jorvik/internal/replication/grouplog"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
@@ -24,8 +25,8 @@ func (c *cluster) removeByUnreplicatedMembership(n *testNode) {
 	c.waitUntil("the removal of the damaged replica", func() bool { return n.host.tombstones[firstShard].id == damaged.id })
 }
 
-func (n *testNode) openFirstLog() *raftStorage {
-	return &raftStorage{Group: n.host.log.OpenGroup(raftlog.GroupID{Shard: firstShard, Replica: 1})}
+func (n *testNode) openFirstLog() *grouplog.Log {
+	return &grouplog.Log{Group: n.host.log.OpenGroup(raftlog.GroupID{Shard: firstShard, Replica: 1})}
 }
 
 func TestDamagedReplicaKeepsItsLogUntilTheForcedMembershipHasASecondCopy(t *testing.T) {
@@ -35,15 +36,15 @@ func TestDamagedReplicaKeepsItsLogUntilTheForcedMembershipHasASecondCopy(t *test
 			c.writeMany(positionCount)
 			c.waitForConvergence()
 			n := c.nodes[0]
-			expected := n.getLog().getLastEntry()
+			expected := n.getLog().GetLastEntry()
 			c.removeByUnreplicatedMembership(n)
 			c.RunFor(10 * time.Second)
-			require.Equal(t, expected, n.openFirstLog().getLastEntry())
+			require.Equal(t, expected, n.openFirstLog().GetLastEntry())
 
 			n.LosePower()
 			n.start()
 			c.RunFor(10 * time.Second)
-			require.Equal(t, expected, n.openFirstLog().getLastEntry())
+			require.Equal(t, expected, n.openFirstLog().GetLastEntry())
 
 			c.Intercept(nil)
 			c.write(0)
@@ -60,7 +61,7 @@ func TestDamagedReplicaKeepsItsLogUntilTheForcedMembershipHasASecondCopy(t *test
 func TestLaterTombstoneDoesNotDeleteARetainedLog(t *testing.T) {
 	c := newCluster(t, clusterOptions{voterCount: 2})
 	n := c.nodes[0]
-	expected := n.getLog().getLastEntry()
+	expected := n.getLog().GetLastEntry()
 	c.removeByUnreplicatedMembership(n)
 	c.waitUntil("the spare", func() bool { return n.getStatus(firstShard).ReplicaID == 3 })
 	n.host.postToReplica(firstShard, func(r *replica) { r.markLost(storage.ErrCorrupt) })
@@ -68,7 +69,7 @@ func TestLaterTombstoneDoesNotDeleteARetainedLog(t *testing.T) {
 	c.RunFor(time.Second)
 	n.LosePower()
 	n.start()
-	require.Equal(t, expected, n.openFirstLog().getLastEntry())
+	require.Equal(t, expected, n.openFirstLog().GetLastEntry())
 
 	c.Intercept(nil)
 	c.write(0)

@@ -37,7 +37,7 @@ func (r *replica) superviseSnapshot(f *follower) {
 	switch {
 	case s == nil:
 		// Only a follower that answers heartbeats has rejoined.
-		if f.next <= r.log.getTruncatedIndex() && r.isAwaited(f) && f.unansweredCount == 0 {
+		if f.next <= r.log.GetTruncatedIndex() && r.isAwaited(f) && f.unansweredCount == 0 {
 			r.offerSnapshot(f)
 		}
 	case f.match >= s.index:
@@ -122,7 +122,7 @@ func (s *outgoingSnapshot) closeStream() {
 // longer continues it. One should if the log is so long that it may be truncated before the follower has caught up.
 func (r *replica) needsAnotherRound(s *outgoingSnapshot) bool {
 	isLogLong := r.log.Size() > r.config.Log.SizeBudget/4
-	return s.index < r.log.getTruncatedIndex() || isLogLong && s.index < r.checkpoint.index && s.roundCount <= maxOptionalRounds
+	return s.index < r.log.GetTruncatedIndex() || isLogLong && s.index < r.checkpoint.index && s.roundCount <= maxOptionalRounds
 }
 
 // runSnapshotStep runs the work that prepare returns as an operation, and then

@@ -49,7 +49,7 @@ func TestCheckpointAndTruncationSurvivePowerLoss(t *testing.T) {
 		for range 15 {
 			c.waitForLeader(0).write(0, 0, func() {})
 		}
-		c.waitUntil("a truncation", func() bool { return c.nodes[1].getLog().getTruncatedIndex() > 1 })
+		c.waitUntil("a truncation", func() bool { return c.nodes[1].getLog().GetTruncatedIndex() > 1 })
 		c.write(0)
 	})
 }
@@ -103,7 +103,7 @@ func TestUnusableStoreIsReportedLost(t *testing.T) {
 			n := c.nodes[1]
 			older := n.copyDisk()
 			c.writeMany(50)
-			c.waitUntil("a truncation", func() bool { return n.getLog().getTruncatedIndex() > 1 })
+			c.waitUntil("a truncation", func() bool { return n.getLog().GetTruncatedIndex() > 1 })
 			c.write(0)
 			c.waitForConvergence()
 			n.Kill()

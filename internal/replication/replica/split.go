@@ -170,7 +170,7 @@ func (r *replica) getHeldRange() keyspace.Range {
 // hasReplicatedCommit reports whether a leader has committed an entry after the split that created this replica.
 // A forced membership commits on one disk. Its term has only commands, whereas a leader's begins with a normal entry.
 func (r *replica) hasReplicatedCommit() bool {
-	commit := r.log.getEntryID(r.getCommitIndex())
+	commit := r.log.GetEntryID(r.getCommitIndex())
 	if commit.Index <= r.registration.Membership.Entry.Index {
 		return false
 	}
@@ -178,7 +178,7 @@ func (r *replica) hasReplicatedCommit() bool {
 	for slices.Contains(r.log.ListConfChanges(index-1), index) {
 		index--
 	}
-	return r.log.getEntryID(index).Term == commit.Term
+	return r.log.GetEntryID(index).Term == commit.Term
 }
 
 // hasUnconfirmedChild reports a child whose leader has not committed an entry yet, so that a

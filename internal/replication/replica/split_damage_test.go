@@ -18,7 +18,7 @@ func (c *cluster) damageTwoParentsBeforeTheSplitApplies() {
 	c.writeMany(positionCount)
 	c.waitForConvergence()
 	leader := c.nodes[0]
-	splitIndex := leader.getLog().getLastIndex() + 2
+	splitIndex := leader.getLog().GetLastIndex() + 2
 	leader.host.ApplyChange(Change{Kind: Split, ShardID: firstShard, Epoch: 1, SplitPosition: lostChildPosition, ChildID: lostChild}, ignoreResult)
 	require.True(c.t, c.RunUntil(func() bool { return leader.host.replicas[firstShard].commitIndex == splitIndex }, waitTimeout))
 	for _, n := range c.nodes[1:] {

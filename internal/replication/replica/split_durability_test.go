@@ -34,7 +34,7 @@ func loseLeaderDiskAfterSplit(t *testing.T, lagDuration time.Duration) {
 	c.write(0)
 
 	// The split entry follows its checkpoint command. One follower acknowledges it and dies before it applies it.
-	splitIndex := leader.getLog().getLastIndex() + 2
+	splitIndex := leader.getLog().GetLastIndex() + 2
 	leader.host.ApplyChange(Change{Kind: Split, ShardID: firstShard, Epoch: 1, SplitPosition: childPosition, ChildID: child}, ignoreResult)
 	require.True(t, c.RunUntil(func() bool { return leader.host.replicas[firstShard].commitIndex == splitIndex }, waitTimeout))
 	crashing.Kill()

@@ -8,29 +8,29 @@ import (
 // of them if it is damaged.
 func (r *replica) summarizeLog() recovery.Log {
 	if r.phase == phaseLost {
-		return r.log.summarizeAfter(r.log.getTruncatedEntry())
+		return r.log.SummarizeAfter(r.log.GetTruncatedEntry())
 	}
-	return r.log.summarizeAfter(r.applied)
+	return r.log.SummarizeAfter(r.applied)
 }
 
 // getCommitIndex is also valid while Raft does not run.
 func (r *replica) getCommitIndex() uint64 {
-	index := max(r.commitIndex, r.log.HardState().GetCommit(), r.applied.Index, r.log.getTruncatedIndex())
-	if r.log.hasEntry(r.membership.Entry) {
+	index := max(r.commitIndex, r.log.HardState().GetCommit(), r.applied.Index, r.log.GetTruncatedIndex())
+	if r.log.HasEntry(r.membership.Entry) {
 		index = max(index, r.membership.Entry.Index)
 	}
-	return min(index, r.log.getLastIndex())
+	return min(index, r.log.GetLastIndex())
 }
 
 // readState returns what package recovery needs to know. It first switches to the
 // memberships that have committed and not yet applied, which may remove the replica.
 func (r *replica) readState() (recovery.State, error) {
 	r.processReady()
-	memberships, err := r.log.listMemberships(r.applied.Index)
+	memberships, err := r.log.ListMemberships(r.applied.Index)
 	if err != nil {
 		return recovery.State{}, err
 	}
-	state := recovery.State{Log: r.summarizeLog(), Commit: r.log.getEntryID(r.getCommitIndex())}
+	state := recovery.State{Log: r.summarizeLog(), Commit: r.log.GetEntryID(r.getCommitIndex())}
 	for _, m := range memberships {
 		if m.Entry.Index <= state.Commit.Index {
 			r.observeMembership(m)

@@ -110,7 +110,7 @@ type publishedFollower struct {
 
 // hasLeader is false on a voter until its leader has committed an entry.
 func (r *replica) hasLeader() bool {
-	return r.leaderID != 0 && (r.applied.Term == r.term || !r.membership.HasVoter(r.id) || r.log.getEntryID(r.commitIndex).Term == r.term)
+	return r.leaderID != 0 && (r.applied.Term == r.term || !r.membership.HasVoter(r.id) || r.log.GetEntryID(r.commitIndex).Term == r.term)
 }
 
 func (r *replica) publishState() {

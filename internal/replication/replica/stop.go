@@ -13,7 +13,7 @@ import (
 func (r *replica) stopForRecovery(request recovery.StopRequest, done func(token uint64)) {
 	r.processReady()
 	r.scheduleFlush()
-	last := r.log.getLastEntry()
+	last := r.log.GetLastEntry()
 	isLogExpected := request.LastEntry == last || request.HasLeader && request.LastEntry.Term == last.Term
 	if request.Replica != r.id || request.Process != r.host.process || !isLogExpected {
 		done(0)

@@ -160,7 +160,7 @@ func (r *replica) buildReport() recovery.ReplicaReport {
 		report.Conflict = r.describeConflict()
 	}
 	report.WasCurrent, report.HasSplitRows = r.rejoin.WasCurrent, r.phase == phaseLost && r.hasSplitRows.Load()
-	if r.phase == phaseLost && !r.isLogReadable && !r.registration.MayBeRemoved && r.log.checkWithoutStore() == nil {
+	if r.phase == phaseLost && !r.isLogReadable && !r.registration.MayBeRemoved && r.log.CheckWithoutStore() == nil {
 		// A plan removes this replica without a stop, and the next process may read its log again. The report does not wait for a failing disk.
 		r.registration.MayBeRemoved = true
 		r.log.Append(raftlog.Write{Metadata: r.registration.Encode(), Sync: true}, nil)
@@ -178,7 +178,7 @@ func (r *replica) buildReport() recovery.ReplicaReport {
 // readRangeAt returns the range that remains after the splits up to index.
 func (r *replica) readRangeAt(index uint64) (keyspace.Range, error) {
 	keys := r.getHeldRange()
-	memberships, err := r.log.listMemberships(r.applied.Index)
+	memberships, err := r.log.ListMemberships(r.applied.Index)
 	for _, m := range memberships {
 		if m.Entry.Index <= index {
 			keys.End = min(keys.End, m.Range.End)

@@ -14,7 +14,7 @@ func (n *testNode) truncateLog() {
 	r.loop.Post(func() {
 		r.requestCheckpoint(func() { r.log.Append(raftlog.Write{Truncate: r.checkpoint.index, Sync: true}, nil) })
 	})
-	n.cluster.waitUntil("the truncation", func() bool { return r.log.getTruncatedIndex() == r.applied.Index })
+	n.cluster.waitUntil("the truncation", func() bool { return r.log.GetTruncatedIndex() == r.applied.Index })
 	n.cluster.RunFor(100 * time.Millisecond)
 }
 

@@ -29,7 +29,7 @@ func TestUnreplicatedForcedEntryIsWrittenAgain(t *testing.T) {
 			c.RunFor(100 * time.Millisecond)
 			c.removeByUnreplicatedMembership(damaged)
 			forced := damaged.host.tombstones[firstShard].Membership.Entry
-			require.False(t, remaining.getLog().hasEntry(forced))
+			require.False(t, remaining.getLog().HasEntry(forced))
 			if survivor.restoreDisk(image); test.isErased {
 				survivor.eraseDisk()
 			}
