@@ -28,4 +28,20 @@ The decisions of S28 were methods of `replica`, on nine of its fields, although 
 The messages, the node's limiter, the sender's window and retransmission, and the receiver's reordering moved to `snapshot`, without I/O. `replica` keeps what touches its
 operation queue: exporting, importing and installing a store. A chunk's two flags, of which at most one was set, became one `Boundary`.
 
-**Not split.** The registry and the recovery's executor both change `replica`'s phase and operation queue, which would have to be extracted first.
+## registry
+
+Tombstones, retired stores, retained logs and the paths of stores moved to `registry`, with a mutex of their own. The first guess was that `replica`'s phase
+and operation queue had to move first. They did not: only the table of running replicas touches them, and that stays in `Host`. A tombstone still changes under
+`Host.mutex`, so a message finds either the replica or its tombstone.
+
+The registry reads registrations and summarizes logs, so two packages moved before it: `codec`, the stored encodings, and `grouplog`, a group's view of the log.
+
+## The recovery's executor
+
+Its state and decisions moved to `recovery`, without I/O: `ReplicaStop` (the token, the plan and the copied entries), `GroupWatch` (the time without a leader,
+and the error to report), `AttemptSchedule`, and two questions to a survey.
+
+Its steps stay methods of `replica`, in `stop.go`, `force.go` and `survey.go`. Each stops Raft, queues a store operation or appends to the log, so an interface
+between the two would have had about fifteen methods and one implementation.
+
+These four moves change no simulated run: the logs of seeds 1 to 12 of `TestSeeds` are the same before and after.

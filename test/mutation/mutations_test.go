@@ -82,7 +82,7 @@ var mutations = []mutation{
 		{"kv/mvcc/garbage.go", "case cellRollback:", "case cellFence: return cell.Value, false; case cellRollback:"},
 	}},
 	{"S15 no handshake", []edit{
-		{"replication/replica/registry.go", "r.loop.Post(r.reopen)", "r.rejoin.Stage = recovery.StageRejoined; r.loop.Post(r.reopen)"},
+		{"replication/replica/replica_set.go", "r.loop.Post(r.reopen)", "r.rejoin.Stage = recovery.StageRejoined; r.loop.Post(r.reopen)"},
 	}},
 	{"S15 votes below the floor", []edit{
 		{"replication/replica/election.go", "if !r.rejoin.MayVoteFor(candidateLog) {", "if !r.rejoin.MayVoteFor(candidateLog) && false {"},

@@ -20,6 +20,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/orders/order"
 	"github.com/jorvik-market/jorvik/internal/orders/rules"
 	"github.com/jorvik-market/jorvik/internal/orders/schema"
+	"github.com/jorvik-market/jorvik/internal/replication/registry"
 	"github.com/jorvik-market/jorvik/internal/replication/replica"
 	"github.com/jorvik-market/jorvik/internal/serving/node"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
@@ -229,7 +230,7 @@ func (c *cluster) handleFatalError(s *server, process *simenv.Process, err error
 	case s.fault != nil && (strings.Contains(err.Error(), "empty the directory") || strings.Contains(err.Error(), "wrong address")):
 		pathRefusedDisk.Record()
 		s.replaceDisk(simenv.NewDisk())
-	case s.fault != nil && errors.Is(err, replica.ErrUnregisteredStore) && strings.Contains(err.Error(), "move it out of the data directory"):
+	case s.fault != nil && errors.Is(err, registry.ErrUnregisteredStore) && strings.Contains(err.Error(), "move it out of the data directory"):
 		s.Disk().Delete(storeDirectoryPattern.FindString(err.Error()))
 	default:
 		c.failf("%s exits: %v", s.Address(), err)

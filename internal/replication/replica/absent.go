@@ -58,7 +58,7 @@ func (h *Host) createReplica(m membership) recovery.Absence {
 // addWithoutStoreLocked adds a replica that its leader will send a snapshot, unless the node has or had it.
 func (h *Host) addWithoutStoreLocked(id keyspace.ReplicaID, record codec.Registration, rejoin recovery.Rejoin) (isAdded bool) {
 	shard := record.Membership.ID
-	if h.isClosed || h.replicas[shard] != nil || id <= h.tombstones[shard].id {
+	if h.isClosed || h.replicas[shard] != nil || id <= h.registry.GetTombstone(shard).ID {
 		return false
 	}
 	r := h.addReplicaLocked(id, record)

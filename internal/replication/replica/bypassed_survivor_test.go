@@ -77,7 +77,7 @@ func TestDeclarationAvoidsASurvivorThatAnEarlierRecoveryRemoves(t *testing.T) {
 	c.Intercept(nil)
 	c.writeMany(positionCount)
 	c.waitForConvergence()
-	c.waitUntil("the deletion of the removed replica", func() bool { return c.nodes[1].host.tombstones[firstShard].id != 0 })
+	c.waitUntil("the deletion of the removed replica", func() bool { return c.nodes[1].host.registry.GetTombstone(firstShard).ID != 0 })
 }
 
 // Node 1 replaces the damaged nodes 0 and 2 with a spare on node 3. No other node hears of that before their stores are repaired.

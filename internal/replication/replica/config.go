@@ -14,6 +14,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/network/transport"
 	"github.com/jorvik-market/jorvik/internal/replication/peer"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
+	"github.com/jorvik-market/jorvik/internal/replication/registry"
 )
 
 // Config configures a Host. A zero limit or duration selects its default.
@@ -88,7 +89,7 @@ func (c *Config) setDefaults() {
 	c.CheckpointConcurrency = cmp.Or(c.CheckpointConcurrency, 2)
 	c.IdleCheckpointDelay = cmp.Or(c.IdleCheckpointDelay, 10*time.Second)
 	c.Log.Runtime, c.Log.FS, c.Log.Logger, c.Log.Directory = cmp.Or(c.Log.Runtime, c.Runtime), c.FS, c.Logger, c.FS.PathJoin(c.Directory, "log")
-	c.Log.Owner, c.Log.Verify = c.NodeID, c.verifyLog
+	c.Log.Owner, c.Log.Verify = c.NodeID, c.getDisk().VerifyLog
 	c.Log.SizeBudget = cmp.Or(c.Log.SizeBudget, 3*int64(c.WriteBufferBytes))
 	c.Log.ReplayCacheSize = cmp.Or(c.Log.ReplayCacheSize, c.getReplaySize())
 	c.MaxUncommittedBytes = cmp.Or(c.MaxUncommittedBytes, 64<<20)
@@ -101,6 +102,10 @@ func (c *Config) setDefaults() {
 	c.DemotionDelay = cmp.Or(c.DemotionDelay, 3*time.Second)
 	c.RecoveryDelay = cmp.Or(c.RecoveryDelay, 2*time.Second)
 	c.ScrubInterval = cmp.Or(c.ScrubInterval, DefaultScrubInterval)
+}
+
+func (c *Config) getDisk() *registry.Disk {
+	return &registry.Disk{FS: c.FS, Directory: c.Directory, Engine: c.Engine, NodeID: c.NodeID, Logger: c.Logger}
 }
 
 // getRetryInterval returns the period of a replica's timer while it has

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/replication/registry"
 )
 
 // A replica in which scrubbing has found damage still logs and votes, and nothing has needed the damaged
@@ -66,7 +67,7 @@ func (r *replica) receiveDamageReport(sender keyspace.ReplicaID) {
 	f.damageExpiryTick = r.host.clock.GetTick() + r.host.clock.CountTicks(r.config.DemotionDelay)
 	// Only an intact leader can rebuild it, so a group without an intact voter stays as it is.
 	switch {
-	case r.damage != nil || f.IsLearner || len(r.appliedMembership.ListVoters()) < fullVoterCount:
+	case r.damage != nil || f.IsLearner || len(r.appliedMembership.ListVoters()) < registry.FullVoterCount:
 	case r.config.Runtime.Now() >= r.intactExpiry:
 		r.host.requestPass(r.shard)
 	default:

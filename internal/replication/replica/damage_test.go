@@ -14,7 +14,7 @@ import (
 )
 
 func (n *testNode) listRetiredStores() []string {
-	directories, err := n.host.config.Engine.ListRetired(n.host.getStoresDirectory())
+	directories, err := n.host.config.Engine.ListRetired(n.host.registry.GetStoresDirectory())
 	require.NoError(n.cluster.t, err)
 	return directories
 }

@@ -106,7 +106,7 @@ func TestAcceptedLossContinuesFromTheNewestOfThreeLostLogEnds(t *testing.T) {
 			c.writeMany(positionCount)
 			c.RunFor(100 * time.Millisecond)
 			for _, n := range c.nodes[1:] {
-				directory := n.host.getStoreDirectory(firstShard, n.host.replicas[firstShard].id)
+				directory := n.host.registry.GetStoreDirectory(firstShard, n.host.replicas[firstShard].id)
 				if n.killAndTruncateEmptyFrame(); test.corruptsStore {
 					n.Disk().Delete(directory)
 				}
@@ -265,7 +265,7 @@ func TestAcceptedLossJoinsLogsThatAreDamagedAtDifferentEntries(t *testing.T) {
 	c.requireWaitForAcceptedLoss()
 	c.acceptLoss()
 	c.waitUntil("the deletion of the damaged logs", func() bool {
-		return !slices.ContainsFunc(c.nodes, func(n *testNode) bool { return len(n.host.retainedLogs) > 0 })
+		return !slices.ContainsFunc(c.nodes, func(n *testNode) bool { return len(n.host.registry.ListRetainedLogs()) > 0 })
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/wire"
 	"github.com/jorvik-market/jorvik/internal/replication/codec"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
+	"github.com/jorvik-market/jorvik/internal/replication/registry"
 	"github.com/jorvik-market/jorvik/internal/replication/snapshot"
 )
 
@@ -28,7 +29,7 @@ func (h *Host) receiveMessage(from keyspace.Address, message []byte) {
 // dispatchMessage calls deliver if e belongs to the current session and its replica exists.
 func (h *Host) dispatchMessage(e envelope, deliver func(*replica)) {
 	var r *replica
-	var removed tombstone
+	var removed registry.Tombstone
 	isHandled := false
 	isCurrent := h.peers.DeliverIfCurrent(e.address, e.Header, func() {
 		h.mutex.RLock()
@@ -37,7 +38,7 @@ func (h *Host) dispatchMessage(e envelope, deliver func(*replica)) {
 			deliver(r)
 			isHandled = true
 		} else {
-			removed, isHandled = h.tombstones[e.shard], h.isClosed
+			removed, isHandled = h.registry.GetTombstone(e.shard), h.isClosed
 		}
 	})
 	switch {
@@ -47,7 +48,7 @@ func (h *Host) dispatchMessage(e envelope, deliver func(*replica)) {
 		h.peers.Contact(e.address)
 	case e.kind == kindLogRequest:
 		handleBody(e, readLogChunk, func(request recovery.LogChunk) { h.serveRetainedLog(e.getSender(), e.route, request) })
-	case e.to <= removed.id:
+	case e.to <= removed.ID:
 		h.replyGone(e.getSender(), e.kind, e.route, removed.Membership, historyMetadata{History: removed.History})
 	case r != nil && e.to < r.id:
 		h.postToReplica(e.shard, func(r *replica) { r.replyGone(e.getSender(), e.kind, e.route) })

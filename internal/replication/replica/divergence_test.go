@@ -12,6 +12,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
 	"github.com/jorvik-market/jorvik/internal/replication/codec"
+	"github.com/jorvik-market/jorvik/internal/replication/registry"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
@@ -70,7 +71,7 @@ func (c *cluster) requireFirstStores(nodes ...*testNode) {
 }
 
 func (n *testNode) getFirstStoreDirectory() string {
-	return n.host.getStoreDirectory(firstShard, keyspace.ReplicaID(slices.Index(n.cluster.nodes, n)+1))
+	return n.host.registry.GetStoreDirectory(firstShard, keyspace.ReplicaID(slices.Index(n.cluster.nodes, n)+1))
 }
 
 func (c *cluster) moveReplica(from, to *testNode) {
@@ -235,7 +236,7 @@ func TestMisplacedStoreIsLost(t *testing.T) {
 				Replicas: []keyspace.Replica{{ID: 4, NodeID: 4, Address: "foreign-4"}, {ID: 5, NodeID: 5, Address: "foreign-5"}},
 			}
 			n.Kill()
-			require.NoError(c.t, createEmptyStore(storage.NewMemoryEngine(n.Disk().FS()), n.getFirstStoreDirectory(), n.host.getStoreOwner(firstShard, 1),
+			require.NoError(c.t, registry.CreateEmptyStore(storage.NewMemoryEngine(n.Disk().FS()), n.getFirstStoreDirectory(), n.host.registry.GetStoreOwner(firstShard, 1),
 				codec.StateRecord{Applied: entry, Membership: membership{Descriptor: foreign, Entry: entry}}))
 		},
 	} {

@@ -31,5 +31,5 @@
 // # Locks
 //
 // The mutex of peer.Sessions precedes Host.mutex, which precedes
-// replica.statusMutex and the Raft log's locks.
+// replica.statusMutex, the registry's mutex and the Raft log's locks.
 package replica

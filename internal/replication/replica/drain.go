@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/replication/registry"
 )
 
 // isNeededByMove reports a group that the nodes which are shutting down would leave with exactly half of
@@ -15,7 +16,7 @@ func (h *Host) isNeededByMove(drainDuration time.Duration) bool {
 	return slices.ContainsFunc(h.listReplicas(), func(r *replica) bool {
 		state := r.getPublishedState()
 		members, voters := state.membership.Replicas, state.membership.ListVoters()
-		if state.phase >= phaseLost || len(members) <= fullVoterCount || r.isStalled(state) {
+		if state.phase >= phaseLost || len(members) <= registry.FullVoterCount || r.isStalled(state) {
 			return false
 		}
 		if drainDuration < 2*h.config.HeartbeatInterval {
@@ -24,6 +25,6 @@ func (h *Host) isNeededByMove(drainDuration time.Duration) bool {
 		staying := slices.DeleteFunc(slices.Clone(voters), func(voter keyspace.Replica) bool {
 			return voter.ID == r.id || !h.peers.GetStatus(voter).CanLead()
 		})
-		return len(voters) > fullVoterCount && 2*len(staying) == len(voters)
+		return len(voters) > registry.FullVoterCount && 2*len(staying) == len(voters)
 	})
 }

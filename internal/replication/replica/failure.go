@@ -81,10 +81,10 @@ func (r *replica) checkStateRecord(record codec.StateRecord) error {
 	member, _ := m.FindMember(r.id)
 	isListed := member.NodeID == r.config.NodeID || m.HasRemoved(r.id) && !r.isRemovedBy(m)
 	if record.Applied.Index > 0 && (m.ID != r.shard || !isListed) {
-		return fmt.Errorf("%w: %s holds shard %d with members %v", storage.ErrCorrupt, r.host.getStoreDirectory(r.shard, r.id), m.ID, m.Replicas)
+		return fmt.Errorf("%w: %s holds shard %d with members %v", storage.ErrCorrupt, r.host.registry.GetStoreDirectory(r.shard, r.id), m.ID, m.Replicas)
 	}
 	if record.GetHistory().Compare(r.getHistory()) == recovery.RelationDiverged {
-		return fmt.Errorf("%w: the commits in %s contradict those of the Raft log", storage.ErrCorrupt, r.host.getStoreDirectory(r.shard, r.id))
+		return fmt.Errorf("%w: the commits in %s contradict those of the Raft log", storage.ErrCorrupt, r.host.registry.GetStoreDirectory(r.shard, r.id))
 	}
 	return nil
 }

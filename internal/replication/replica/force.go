@@ -13,6 +13,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
 	"github.com/jorvik-market/jorvik/internal/replication/codec"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
+	"github.com/jorvik-market/jorvik/internal/replication/registry"
 )
 
 // verificationLifetime lets the next attempt use a read of the store that has outlasted its stop.
@@ -75,21 +76,21 @@ func (r *replica) verifySurvivor(done func()) {
 // verifyFiles blocks on the disk. It opens the store anew, which must have the checkpoint at checkpointIndex or a later one.
 func (r *replica) verifyFiles(checkpointIndex uint64) error {
 	r.closeStore()
-	directory := r.host.getStoreDirectory(r.shard, r.id)
-	store, err := r.config.Engine.Open(directory, r.host.getStoreOwner(r.shard, r.id))
+	directory := r.host.registry.GetStoreDirectory(r.shard, r.id)
+	store, err := r.config.Engine.Open(directory, r.host.registry.GetStoreOwner(r.shard, r.id))
 	if err != nil {
 		return err
 	}
 	r.store = store
-	loaded, err := loadStore(store)
+	loaded, err := registry.LoadStore(store)
 	if err != nil {
 		return err
 	}
-	loaded.view.Release()
-	if index := loaded.record.Applied.Index; index < checkpointIndex {
+	loaded.View.Release()
+	if index := loaded.Record.Applied.Index; index < checkpointIndex {
 		return fmt.Errorf("%w: %s has the checkpoint at index %d, expected %d", storage.ErrCorrupt, directory, index, checkpointIndex)
 	}
-	return verifyStore(store)
+	return registry.VerifyStore(store)
 }
 
 // receiveLogRequest serves the log of a damaged replica that a recovery has stopped, or a fragment of that log.

@@ -22,7 +22,7 @@ func TestSurvivorWithUnnoticedDamageRetiresNoStore(t *testing.T) {
 			c.writeMany(100 * positionCount)
 			c.RunFor(15 * time.Second)
 			unaware, repaired := c.nodes[0], c.nodes[1]
-			files := unaware.Disk().ListFiles(unaware.host.getStoreDirectory(firstShard, 1))
+			files := unaware.Disk().ListFiles(unaware.host.registry.GetStoreDirectory(firstShard, 1))
 			file := files[slices.IndexFunc(files, func(name string) bool { return strings.HasSuffix(name, "MANIFEST") == isManifest })]
 			unaware.Disk().Overwrite(file, []byte("bad block"), 50)
 			repaired.failMachine(firstShard, storage.ErrCorrupt)

@@ -15,6 +15,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/replication/codec"
 	"github.com/jorvik-market/jorvik/internal/replication/peer"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
+	"github.com/jorvik-market/jorvik/internal/replication/registry"
 	"github.com/jorvik-market/jorvik/internal/replication/snapshot"
 )
 
@@ -28,6 +29,8 @@ type Host struct {
 	process recovery.ProcessID
 	loop    loop.Loop
 	log     *raftlog.Log
+	// registry's tombstones change only under mutex, together with replicas.
+	registry *registry.Registry
 
 	clock *peer.Clock
 	peers *peer.Sessions
@@ -58,12 +61,8 @@ type Host struct {
 	replicas map[keyspace.ShardID]*replica
 	// sortedReplicas is replaced, never modified.
 	sortedReplicas []*replica
-	tombstones     map[keyspace.ShardID]tombstone
-	// retired holds the corrupt replicas that have been removed, and whose files remain.
-	retired      []raftlog.GroupID
-	retainedLogs []retainedLog
-	isClosed     bool
-	onClosed     func()
+	isClosed       bool
+	onClosed       func()
 }
 
 // Open blocks while it reads the Raft log, then starts every stored replica.
@@ -76,17 +75,14 @@ func Open(config Config) (*Host, error) {
 	}
 	h := &Host{
 		config: config, process: recovery.ProcessID(config.Runtime.Uint64() | 1), log: log,
-		replicas:   map[keyspace.ShardID]*replica{},
-		tombstones: map[keyspace.ShardID]tombstone{},
+		replicas: map[keyspace.ShardID]*replica{},
 	}
 	h.clock = peer.NewClock(config.HeartbeatInterval, config.FailureTimeout)
 	h.peers = h.newSessions()
 	h.healthView.Store(&health.View{})
 	h.commitRecords.records = recovery.CommitRecords{}
-	if err := h.registerStores(); err != nil {
-		return nil, errors.Join(err, log.Close())
-	}
-	stored, err := h.recoverRegistry()
+	var stored []registry.StoredReplica
+	h.registry, stored, err = registry.Open(*config.getDisk(), log, h.process)
 	if err != nil {
 		return nil, errors.Join(err, log.Close())
 	}
@@ -118,7 +114,7 @@ func (h *Host) Bootstrap(descriptor keyspace.Descriptor, done func(error)) {
 	h.initializeReplica(initialization{
 		Registration: codec.Registration{Membership: record.Membership}, id: member.ID, preferredLeader: descriptor.Replicas[0].ID,
 		createStore: func(directory string) error {
-			return createEmptyStore(h.config.Engine, directory, h.getStoreOwner(descriptor.ID, member.ID), record)
+			return registry.CreateEmptyStore(h.config.Engine, directory, h.registry.GetStoreOwner(descriptor.ID, member.ID), record)
 		},
 		done: done,
 	})

@@ -3,12 +3,12 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"io"
 
 	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
 	"github.com/jorvik-market/jorvik/internal/replication/codec"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
+	"github.com/jorvik-market/jorvik/internal/replication/registry"
 )
 
 // operationQueue runs the operations on a replica's store one at a time, in
@@ -108,13 +108,6 @@ func (r *replica) reopen() {
 	})
 }
 
-// loadedStore is the content of a store, on its way from the background to the loop.
-type loadedStore struct {
-	record codec.StateRecord
-	view   storage.View
-	size   int64
-}
-
 // replaceStore runs within an operation. It stops Raft, closes the store, calls
 // replace if that is not nil, and then restarts from whatever the directory
 // holds, as after a crash. done receives the error of replace or of the load.
@@ -122,27 +115,27 @@ func (r *replica) replaceStore(replace func(directory string) error, done func(e
 	r.stopRaft(phaseLoading)
 	r.closeMachine()
 	r.isNew = false
-	var loaded loadedStore
+	var loaded registry.LoadedStore
 	var replaceErr error
 	// A second read directly after the survivor's could outlast verificationLifetime, and no recovery would ever finish.
 	// An incomplete log says nothing of the store.
 	needsVerification := r.registration.IsCorrupt && !r.log.IsIncomplete() && (replace != nil || r.config.Runtime.Now() >= r.verificationExpiry)
 	r.runInBackground(func() (err error) {
 		r.closeStore()
-		directory := r.host.getStoreDirectory(r.shard, r.id)
+		directory := r.host.registry.GetStoreDirectory(r.shard, r.id)
 		if replace != nil {
 			replaceErr = replace(directory)
 		}
-		if r.store, err = r.config.Engine.Open(directory, r.host.getStoreOwner(r.shard, r.id)); err != nil {
+		if r.store, err = r.config.Engine.Open(directory, r.host.registry.GetStoreOwner(r.shard, r.id)); err != nil {
 			r.store = nil
 			return err
 		}
 		if needsVerification {
-			if err := verifyStore(r.store); err != nil {
+			if err := registry.VerifyStore(r.store); err != nil {
 				return err
 			}
 		}
-		loaded, err = loadStore(r.store)
+		loaded, err = registry.LoadStore(r.store)
 		return err
 	}, func(err error) {
 		if replace != nil && replaceErr == nil {
@@ -161,47 +154,17 @@ func (r *replica) replaceStore(replace func(directory string) error, done func(e
 	})
 }
 
-// verifyStore reads every block of store.
-func verifyStore(store storage.Store) error {
-	stream, err := store.Export()
-	if err != nil {
-		return err
-	}
-	_, err = io.Copy(io.Discard, stream)
-	return errors.Join(err, stream.Close())
-}
-
-func loadStore(store storage.Store) (loadedStore, error) {
-	state, view, err := store.Load()
-	if err != nil {
-		return loadedStore{}, err
-	}
-	loaded := loadedStore{view: view, size: store.Size()}
-	if state == nil {
-		return loaded, nil
-	}
-	if loaded.record, err = codec.Decode(state, codec.ReadStateRecord); err != nil {
-		view.Release()
-		return loadedStore{}, fmt.Errorf("%w: state record: %w", storage.ErrCorrupt, err)
-	}
-	if err := store.CheckRange(loaded.record.Membership.Range); err != nil {
-		view.Release()
-		return loadedStore{}, err
-	}
-	return loaded, nil
-}
-
-func (r *replica) finishLoad(loaded loadedStore) error {
+func (r *replica) finishLoad(loaded registry.LoadedStore) error {
 	if r.isTerminated() {
-		loaded.view.Release()
+		loaded.View.Release()
 		return nil
 	}
-	err := r.checkStateRecord(loaded.record)
+	err := r.checkStateRecord(loaded.Record)
 	if err == nil {
-		err = r.alignLog(loaded.record.Applied)
+		err = r.alignLog(loaded.Record.Applied)
 	}
 	if err != nil {
-		loaded.view.Release()
+		loaded.View.Release()
 		return err
 	}
 	if r.phase = phaseLoaded; r.log.IsIncomplete() {
@@ -226,15 +189,15 @@ func (r *replica) finishLoad(loaded loadedStore) error {
 }
 
 // openMachine continues from a checkpoint, and takes over its view.
-func (r *replica) openMachine(loaded loadedStore) error {
-	r.applied, r.appliedMembership, r.storeSize = loaded.record.Applied, loaded.record.Membership, loaded.size
-	r.checkpoint = checkpointState{index: r.applied.Index, descriptor: r.appliedMembership.Descriptor, history: loaded.record.GetHistory()}
+func (r *replica) openMachine(loaded registry.LoadedStore) error {
+	r.applied, r.appliedMembership, r.storeSize = loaded.Record.Applied, loaded.Record.Membership, loaded.Size
+	r.checkpoint = checkpointState{index: r.applied.Index, descriptor: r.appliedMembership.Descriptor, history: loaded.Record.GetHistory()}
 	if !r.isInitialized() {
-		loaded.view.Release()
+		loaded.View.Release()
 		return nil
 	}
 	r.machineGroup = &machineGroup{replica: r}
-	machine, err := r.config.OpenMachine(r.machineGroup, loaded.record.MachineState, loaded.view)
+	machine, err := r.config.OpenMachine(r.machineGroup, loaded.Record.MachineState, loaded.View)
 	if err != nil {
 		return fmt.Errorf("%w: open the state machine: %w", storage.ErrCorrupt, err)
 	}
@@ -289,7 +252,7 @@ func (r *replica) remove() {
 		r.awaitTombstone(write, func(isDurable bool) {
 			r.loop.Background(func() {
 				if isDurable {
-					r.host.disposeReplica(raftlog.GroupID{Shard: r.shard, Replica: r.id}, r.tombstone)
+					r.host.registry.DisposeReplica(raftlog.GroupID{Shard: r.shard, Replica: r.id}, r.tombstone)
 				}
 			}, finish)
 		})

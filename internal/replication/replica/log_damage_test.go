@@ -92,11 +92,11 @@ func TestRegistrationOfAnotherNodeIsRefused(t *testing.T) {
 	c := newCluster(t, clusterOptions{})
 	c.writeMany(1)
 	n := c.nodes[0]
-	require.NoError(t, n.host.config.verifyLog(n.host.log))
-	require.ErrorIs(t, c.nodes[1].host.config.verifyLog(n.host.log), raftlog.ErrForeign)
+	require.NoError(t, n.host.registry.VerifyLog(n.host.log))
+	require.ErrorIs(t, c.nodes[1].host.registry.VerifyLog(n.host.log), raftlog.ErrForeign)
 
 	n.host.log.OpenGroup(raftlog.GroupID{Shard: firstShard + 1, Replica: 1}).Append(raftlog.Write{HardState: &raftpb.HardState{Term: new(uint64(1))}}, nil)
-	require.ErrorIs(t, n.host.config.verifyLog(n.host.log), raftlog.ErrCorrupt, "a group without a registration")
+	require.ErrorIs(t, n.host.registry.VerifyLog(n.host.log), raftlog.ErrCorrupt, "a group without a registration")
 }
 
 func TestRepeatedRestartsKeepTheReplayBounded(t *testing.T) {
@@ -128,7 +128,7 @@ func TestCorruptStoreBesideADestroyedUncommittedEntryIsLost(t *testing.T) {
 	leader.machines[firstShard].write(0, 0, func() {})
 	c.RunFor(50 * time.Millisecond)
 	leader.flipBitInLastEntry()
-	directory := leader.host.getStoreDirectory(firstShard, leader.host.replicas[firstShard].id)
+	directory := leader.host.registry.GetStoreDirectory(firstShard, leader.host.replicas[firstShard].id)
 	for _, name := range leader.Disk().ListFiles(directory) {
 		leader.Disk().Overwrite(name, make([]byte, 16), 0)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
+	"github.com/jorvik-market/jorvik/internal/replication/registry"
 )
 
 var errAwaitsPromotion = errors.New("lacks a voter until this node's replica has caught up and is promoted")
@@ -68,7 +69,7 @@ func (r *replica) checkReadiness(state publishedState) error {
 		return fmt.Errorf("shard %d is loading or catching up", r.shard)
 	case r.isStalled(state):
 		return fmt.Errorf("shard %d has no leader that commits", r.shard)
-	case member.IsLearner && (voterCount < fullVoterCount || voterCount%2 == 0):
+	case member.IsLearner && (voterCount < registry.FullVoterCount || voterCount%2 == 0):
 		// A replica that is only being moved here leaves its group an odd number of voters.
 		return fmt.Errorf("shard %d %w", r.shard, errAwaitsPromotion)
 	default:

@@ -11,6 +11,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
+	"github.com/jorvik-market/jorvik/internal/replication/registry"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
@@ -186,13 +187,13 @@ func TestBystandersDiskHoldsNoDeclaration(t *testing.T) {
 func TestOpenDeletesTheDeclarationsOfFormatVersion1(t *testing.T) {
 	c := newCluster(t, clusterOptions{})
 	n, isDurable := c.nodes[1], false
-	n.host.log.OpenGroup(declarationsGroupID).Append(raftlog.Write{Metadata: []byte("\x01\x01\x06node-0")}, func() { isDurable = true })
+	n.host.log.OpenGroup(registry.DeclarationsGroupID).Append(raftlog.Write{Metadata: []byte("\x01\x01\x06node-0")}, func() { isDurable = true })
 	c.waitUntil("the declaration", func() bool { return isDurable })
 	c.nodes[0].Kill()
 	n.Kill()
 	n.start()
 	require.False(t, c.tryWrite(0, 5*time.Second))
-	require.NotContains(t, n.host.log.ListGroups(), declarationsGroupID)
+	require.NotContains(t, n.host.log.ListGroups(), registry.DeclarationsGroupID)
 }
 
 func TestSurvivorAwaitsADeclarationWhileDemotedLearnerIsDead(t *testing.T) {

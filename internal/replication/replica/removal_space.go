@@ -43,7 +43,7 @@ func (r *replica) awaitTombstone(write raftlog.Write, next func(isDurable bool))
 
 func (r *replica) deleteCells() {
 	r.logger.Warn("the disk is full; deleting the removed replica's cells before its tombstone is durable")
-	if err := r.host.config.Engine.DeleteCells(r.host.getStoreDirectory(r.shard, r.id)); err != nil {
+	if err := r.host.config.Engine.DeleteCells(r.host.registry.GetStoreDirectory(r.shard, r.id)); err != nil {
 		r.logger.Warn("cannot delete the cells of the removed replica", "error", err)
 	}
 }

@@ -13,7 +13,7 @@ func TestReplicaRemovedOnFullDiskFreesItsSpace(t *testing.T) {
 		c.writeMany(positionCount)
 		c.waitForConvergence()
 		full := c.nodes[3]
-		directory := full.host.getStoresDirectory()
+		directory := full.host.registry.GetStoresDirectory()
 		require.NotEmpty(t, full.Disk().ListFiles(directory))
 		full.SetDiskFull(true)
 		c.waitUntil("a failing log", func() bool {

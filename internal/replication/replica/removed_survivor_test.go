@@ -35,7 +35,7 @@ func TestAcceptedLossContinuesFromARemovedReplica(t *testing.T) {
 			image := repaired.copyDisk()
 			repaired.start()
 			c.removeByUnreplicatedMembership(removed)
-			forced := removed.host.tombstones[firstShard].Membership
+			forced := removed.host.registry.GetTombstone(firstShard).Membership
 			require.Len(t, forced.Replicas, 2)
 			require.Equal(t, c.nodes[0].id, forced.Replicas[1].NodeID)
 
@@ -79,7 +79,7 @@ func TestRemedyForRetiredStoresIsTheSurvivorsDisk(t *testing.T) {
 	c.nodes[0].recordDamage()
 	c.removeByUnreplicatedMembership(c.nodes[2])
 	c.RunFor(time.Second)
-	require.NotZero(t, c.nodes[0].host.tombstones[firstShard].id)
+	require.NotZero(t, c.nodes[0].host.registry.GetTombstone(firstShard).ID)
 	image := survivor.copyDisk()
 	survivor.eraseDisk()
 	c.Intercept(nil)

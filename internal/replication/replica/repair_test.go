@@ -90,7 +90,7 @@ func TestStoreWithABadBlockIsNotTakenForRepaired(t *testing.T) {
 	n.recordDamage()
 	n.Kill()
 	c.nodes[0].Kill()
-	files := n.Disk().ListFiles(n.host.getStoreDirectory(firstShard, 2))
+	files := n.Disk().ListFiles(n.host.registry.GetStoreDirectory(firstShard, 2))
 	segment := files[slices.IndexFunc(files, func(name string) bool { return !strings.HasSuffix(name, "MANIFEST") })]
 	n.Disk().Overwrite(segment, []byte("bad block"), 100)
 	n.start()

@@ -22,7 +22,7 @@ func (c *cluster) removeByUnreplicatedMembership(n *testNode) {
 		return message.Channel != transport.ChannelRaft && getKind(message) != kindChunk
 	})
 	n.failMachine(firstShard, storage.ErrCorrupt)
-	c.waitUntil("the removal of the damaged replica", func() bool { return n.host.tombstones[firstShard].id == damaged.id })
+	c.waitUntil("the removal of the damaged replica", func() bool { return n.host.registry.GetTombstone(firstShard).ID == damaged.id })
 }
 
 func (n *testNode) openFirstLog() *grouplog.Log {
@@ -52,8 +52,8 @@ func TestDamagedReplicaKeepsItsLogUntilTheForcedMembershipHasASecondCopy(t *test
 			c.RunFor(time.Second)
 			n.Kill()
 			n.start()
-			require.Empty(t, n.host.retainedLogs)
-			require.NotZero(t, n.host.tombstones[firstShard].id)
+			require.Empty(t, n.host.registry.ListRetainedLogs())
+			require.NotZero(t, n.host.registry.GetTombstone(firstShard).ID)
 		})
 	}
 }
@@ -65,7 +65,7 @@ func TestLaterTombstoneDoesNotDeleteARetainedLog(t *testing.T) {
 	c.removeByUnreplicatedMembership(n)
 	c.waitUntil("the spare", func() bool { return n.getStatus(firstShard).ReplicaID == 3 })
 	n.host.postToReplica(firstShard, func(r *replica) { r.markLost(storage.ErrCorrupt) })
-	c.waitUntil("the removal of the spare", func() bool { return n.host.tombstones[firstShard].id == 3 })
+	c.waitUntil("the removal of the spare", func() bool { return n.host.registry.GetTombstone(firstShard).ID == 3 })
 	c.RunFor(time.Second)
 	n.LosePower()
 	n.start()
@@ -73,7 +73,7 @@ func TestLaterTombstoneDoesNotDeleteARetainedLog(t *testing.T) {
 
 	c.Intercept(nil)
 	c.write(0)
-	c.waitUntil("the deletion of the log", func() bool { return len(n.host.retainedLogs) == 0 })
+	c.waitUntil("the deletion of the log", func() bool { return len(n.host.registry.ListRetainedLogs()) == 0 })
 	require.NotContains(t, n.host.log.ListGroups(), raftlog.GroupID{Shard: firstShard, Replica: 1})
 }
 
@@ -103,7 +103,7 @@ func TestRunningVoterCopiesARetainedLog(t *testing.T) {
 			}
 			c.Intercept(nil)
 			c.writeMany(positionCount)
-			c.waitUntil("the deletion of the log", func() bool { return len(damaged.host.retainedLogs) == 0 })
+			c.waitUntil("the deletion of the log", func() bool { return len(damaged.host.registry.ListRetainedLogs()) == 0 })
 		})
 	}
 }
@@ -129,7 +129,7 @@ func TestAcceptedLossCopiesARetainedLog(t *testing.T) {
 			_, err := c.tryDeclareLost(true, survivor)
 			require.NoError(t, err)
 			c.writeMany(positionCount)
-			c.waitUntil("the deletion of the log", func() bool { return len(damaged.host.retainedLogs) == 0 })
+			c.waitUntil("the deletion of the log", func() bool { return len(damaged.host.registry.ListRetainedLogs()) == 0 })
 		})
 	}
 }

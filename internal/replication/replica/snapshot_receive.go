@@ -89,7 +89,7 @@ func (r *replica) writeChunk(d *download, chunk snapshot.Chunk) {
 		var progress []byte
 		r.runInBackground(func() (err error) {
 			if d.importer == nil {
-				if d.importer, err = r.config.Engine.Import(r.host.getStoreDirectory(r.shard, r.id), r.host.getStoreOwner(r.shard, r.id)); err != nil {
+				if d.importer, err = r.config.Engine.Import(r.host.registry.GetStoreDirectory(r.shard, r.id), r.host.registry.GetStoreOwner(r.shard, r.id)); err != nil {
 					d.importer = nil
 					return err
 				}

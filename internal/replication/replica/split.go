@@ -9,6 +9,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/replication/codec"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
+	"github.com/jorvik-market/jorvik/internal/replication/registry"
 )
 
 // proposeSplit first has every replica checkpoint, so that the split's own
@@ -65,10 +66,10 @@ func (r *replica) beginSplit(split codec.Command) {
 		createChild := continueWith(func() { r.createChild(split, machineState, restrictParent) })
 		readState := continueWith(func() {
 			r.runInBackground(func() error {
-				loaded, err := loadStore(r.store)
+				loaded, err := registry.LoadStore(r.store)
 				if err == nil {
-					machineState = loaded.record.MachineState
-					loaded.view.Release()
+					machineState = loaded.Record.MachineState
+					loaded.View.Release()
 				}
 				return err
 			}, createChild)
@@ -89,7 +90,7 @@ func (r *replica) createChild(split codec.Command, machineState []byte, done fun
 	// An accepted loss may give this server's child a new ID.
 	member, _ := split.Child.FindMemberOnNode(r.config.NodeID)
 	id := max(r.id, member.ID)
-	store, owner := r.store, r.host.getStoreOwner(split.Child.ID, id)
+	store, owner := r.store, r.host.registry.GetStoreOwner(split.Child.ID, id)
 	r.host.initializeReplica(initialization{
 		Registration: codec.Registration{Parent: r.shard, Membership: record.Membership},
 		id:           id, preferredLeader: r.leaderID, rejoin: r.startChildRejoin(record.Membership),
@@ -195,15 +196,15 @@ func (r *replica) hasUnconfirmedChild() bool {
 
 func (r *replica) restrictParent(split codec.Command, machineState []byte, done func()) {
 	node := r.node
-	loaded := loadedStore{record: r.newStateRecord(split.Membership.Entry, split.Membership, machineState)}
+	loaded := registry.LoadedStore{Record: r.newStateRecord(split.Membership.Entry, split.Membership, machineState)}
 	r.runInBackground(func() (err error) {
-		loaded.view, err = r.store.Restrict(split.Membership.Range, loaded.record.Encode())
-		loaded.size = r.store.Size()
+		loaded.View, err = r.store.Restrict(split.Membership.Range, loaded.Record.Encode())
+		loaded.Size = r.store.Size()
 		return err
 	}, func(err error) {
 		defer done()
 		if err == nil && r.node != node {
-			loaded.view.Release()
+			loaded.View.Release()
 			return
 		}
 		if err == nil {

@@ -60,7 +60,7 @@ func TestVoterWhoseProcessSkippedTheSplitIsNoSecondLoss(t *testing.T) {
 	c.changeMember(Remove, skipping)
 	c.blockShard(lostChild, skipping)
 	c.Heal()
-	c.waitUntil("the tombstone", func() bool { return skipping.host.tombstones[firstShard].id == 3 })
+	c.waitUntil("the tombstone", func() bool { return skipping.host.registry.GetTombstone(firstShard).ID == 3 })
 	require.Nil(t, skipping.host.replicas[lostChild])
 	require.Len(t, c.nodes[1].getStatus(lostChild).Descriptor.ListVoters(), 3)
 	faulty.eraseDisk()

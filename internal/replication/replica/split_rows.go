@@ -2,40 +2,19 @@ package replica
 
 import (
 	"errors"
-	"fmt"
 
-	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
+	"github.com/jorvik-market/jorvik/internal/replication/registry"
 )
 
 // A split gives no store to a lost replica of its child, which may have acknowledged entries. The parent's rows
 // may be the last intact copy, so they are kept beside that replica until its group no longer needs them.
 
-func (h *Host) getSplitRowsDirectory(shard keyspace.ShardID, id keyspace.ReplicaID) string {
-	return h.config.FS.PathJoin(h.getStoresDirectory(), fmt.Sprintf("split-"+storeNameFormat, shard, id))
-}
-
-// hasSplitRows blocks on the disk.
-func (h *Host) hasSplitRows(shard keyspace.ShardID, id keyspace.ReplicaID) bool {
-	_, err := h.config.FS.Stat(h.getSplitRowsDirectory(shard, id))
-	return err == nil
-}
-
-// destroySplitRows blocks on the disk. After a failure the next process tries again.
-func (h *Host) destroySplitRows(shard keyspace.ShardID, id keyspace.ReplicaID) {
-	if !h.hasSplitRows(shard, id) {
-		return
-	}
-	if err := h.config.Engine.Destroy(h.getSplitRowsDirectory(shard, id)); err != nil {
-		h.config.Logger.Warn("cannot delete the rows that a split has kept", "shard", shard, "replica", id, "error", err)
-	}
-}
-
 // keepSplitRows runs within an operation of a lost replica.
 func (r *replica) keepSplitRows(request initialization, done func(error)) {
-	directory := r.host.getSplitRowsDirectory(r.shard, r.id)
+	directory := r.host.registry.GetSplitRowsDirectory(r.shard, r.id)
 	r.runInBackground(func() error { return request.createStore(directory) }, func(err error) {
 		if err == nil {
 			r.hasSplitRows.Store(true)
@@ -49,7 +28,7 @@ func (r *replica) keepSplitRows(request initialization, done func(error)) {
 func (r *replica) releaseSplitRows() {
 	r.operations.enqueue(func(finish func()) {
 		if r.node != nil && r.isInitialized() && r.hasSplitRows.Swap(false) {
-			r.loop.Background(func() { r.host.destroySplitRows(r.shard, r.id) }, finish)
+			r.loop.Background(func() { r.host.registry.DestroySplitRows(r.shard, r.id) }, finish)
 		} else {
 			finish()
 		}
@@ -94,24 +73,24 @@ func (r *replica) revertToSplitRows(request recovery.RevertRequest) {
 
 // installSplitRows blocks on the disk. It verifies the rows before it retires the store in directory.
 func (r *replica) installSplitRows(directory string) (err error) {
-	owner := r.host.getStoreOwner(r.shard, r.id)
-	rows, err := r.config.Engine.Open(r.host.getSplitRowsDirectory(r.shard, r.id), owner)
+	owner := r.host.registry.GetStoreOwner(r.shard, r.id)
+	rows, err := r.config.Engine.Open(r.host.registry.GetSplitRowsDirectory(r.shard, r.id), owner)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, rows.Close()) }()
-	loaded, err := loadStore(rows)
+	loaded, err := registry.LoadStore(rows)
 	if err != nil {
 		return err
 	}
-	loaded.view.Release()
-	if err := verifyStore(rows); err != nil {
+	loaded.View.Release()
+	if err := registry.VerifyStore(rows); err != nil {
 		return err
 	}
 	if err := r.config.Engine.Retire(directory); err != nil {
 		return err
 	}
-	return rows.Clone(directory, owner, loaded.record.Membership.Range, loaded.record.Encode())
+	return rows.Clone(directory, owner, loaded.Record.Membership.Range, loaded.Record.Encode())
 }
 
 // removeForChild removes a replica without an intact store, once an accepted loss has created its shard again

@@ -47,7 +47,7 @@ func (n *testNode) corruptManifest(directory string) {
 
 // corruptChild damages the files of the node's child, which then fails with cause.
 func (n *testNode) corruptChild(cause error) {
-	n.corruptManifest(n.host.getStoreDirectory(lostChild, n.getStatus(lostChild).ReplicaID))
+	n.corruptManifest(n.host.registry.GetStoreDirectory(lostChild, n.getStatus(lostChild).ReplicaID))
 	n.failMachine(lostChild, cause)
 	n.cluster.waitUntil("the loss of the child", func() bool { return n.getStatus(lostChild).IsCorrupt })
 }
@@ -93,10 +93,10 @@ func TestLostChildContinuesFromTheRowsOfItsSplit(t *testing.T) {
 			progress, err = c.tryDeclareLost(true)
 			require.NoError(t, err, "%+v", progress.Results)
 			c.requireShards([...]keyspace.ShardID{2, 2, 2, 2, 3, 3, 3, 3})
-			retired, err := n.host.config.Engine.ListRetired(n.host.getStoresDirectory())
+			retired, err := n.host.config.Engine.ListRetired(n.host.registry.GetStoresDirectory())
 			require.NoError(t, err)
-			require.Contains(t, retired, n.host.getStoreDirectory(lostChild, 3))
-			c.waitUntil("the deletion of the rows", func() bool { return !n.host.hasSplitRows(lostChild, 3) })
+			require.Contains(t, retired, n.host.registry.GetStoreDirectory(lostChild, 3))
+			c.waitUntil("the deletion of the rows", func() bool { return !n.host.registry.HasSplitRows(lostChild, 3) })
 		})
 	}
 }
@@ -105,11 +105,11 @@ func TestDamagedSplitRowsRetireNoStore(t *testing.T) {
 	c, n := splitBeforeNode2(t)
 	n.corruptChild(storage.ErrCorrupt)
 	c.deliverSplit(n)
-	n.corruptManifest(n.host.getSplitRowsDirectory(lostChild, 3))
+	n.corruptManifest(n.host.registry.GetSplitRowsDirectory(lostChild, 3))
 	c.eraseFirstNodes()
 	progress, _ := c.tryDeclareLost(true)
 	require.ErrorIs(t, progress.Results[len(progress.Results)-1].Err, recovery.ErrNoSurvivor)
-	retired, err := n.host.config.Engine.ListRetired(n.host.getStoresDirectory())
+	retired, err := n.host.config.Engine.ListRetired(n.host.registry.GetStoresDirectory())
 	require.NoError(t, err)
 	require.Empty(t, retired)
 }
@@ -135,9 +135,9 @@ func TestSplitRowsAreDeletedWithTheLostReplica(t *testing.T) {
 	c, n := splitBeforeNode2(t)
 	n.corruptChild(storage.ErrCorrupt)
 	c.deliverSplit(n)
-	require.True(t, n.host.hasSplitRows(lostChild, 3))
+	require.True(t, n.host.registry.HasSplitRows(lostChild, 3))
 	c.changeMemberAt(lostChildPosition, Remove, n)
-	c.waitUntil("the deletion of the rows", func() bool { return !n.host.hasSplitRows(lostChild, 3) })
+	c.waitUntil("the deletion of the rows", func() bool { return !n.host.registry.HasSplitRows(lostChild, 3) })
 }
 
 // The parent's log lacks the split, so the accepted loss creates the child again, on a server that has used its replica ID.
@@ -147,7 +147,7 @@ func TestAcceptedLossOfASplitReplacesAUsedReplicaID(t *testing.T) {
 		"unreadable log": func(_ *cluster, n *testNode) { n.corruptChild(raftlog.ErrCorrupt) },
 		"removed": func(c *cluster, n *testNode) {
 			c.changeMemberAt(lostChildPosition, Remove, n)
-			c.waitUntil("the tombstone", func() bool { return n.host.tombstones[lostChild].id != 0 })
+			c.waitUntil("the tombstone", func() bool { return n.host.registry.GetTombstone(lostChild).ID != 0 })
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
@@ -54,17 +53,17 @@ func (h *Host) surveyReplicas(request recovery.SurveyRequest, done func(recovery
 		Address: h.config.Network.LocalAddress(), NodeID: h.config.NodeID, Process: h.process, Peers: peers, SilentPeers: silentPeers,
 		HasDiskFault: h.HasDiskFault(), HeldRanges: h.listHeldRangesLocked(), UnsplitRanges: h.listUnsplitRanges(),
 	}
-	for _, shard := range slices.Sorted(maps.Keys(h.tombstones)) {
-		removed := h.tombstones[shard]
+	for _, shard := range h.registry.ListRemovedShards() {
+		removed := h.registry.GetTombstone(shard)
 		if isSelected(shard) && h.replicas[shard] == nil {
 			server.Replicas = append(server.Replicas, recovery.ReplicaReport{
-				ID: removed.id, Condition: recovery.ConditionLost, State: recovery.State{Membership: removed.Membership}, History: removed.History,
+				ID: removed.ID, Condition: recovery.ConditionLost, State: recovery.State{Membership: removed.Membership}, History: removed.History,
 			})
 		}
 	}
-	for _, retained := range h.retainedLogs {
-		if isSelected(retained.id.Shard) && retained.report.Condition.HasLog() {
-			server.RetainedLogs = append(server.RetainedLogs, retained.report)
+	for _, retained := range h.registry.ListRetainedLogs() {
+		if isSelected(retained.Membership.ID) && retained.Condition.HasLog() {
+			server.RetainedLogs = append(server.RetainedLogs, retained)
 		}
 	}
 	selected := slices.DeleteFunc(slices.Clone(h.sortedReplicas), func(r *replica) bool { return !isSelected(r.shard) })

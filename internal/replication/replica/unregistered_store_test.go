@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/replication/registry"
 )
 
 // No log has the child's registration, and one server's store of the child is corrupt too.
@@ -18,10 +20,10 @@ func TestServerStartsOnceItsCorruptStoreWithoutARegistrationIsMovedAway(t *testi
 		n.killAndRestoreSegments(images[i])
 	}
 	n := c.nodes[2]
-	directory := n.host.getStoreDirectory(3, 3)
+	directory := n.host.registry.GetStoreDirectory(3, 3)
 	n.Disk().Overwrite(directory+"/checkpoint", []byte("damaged"), 30)
 	_, err := Open(n.newConfig(n.Start()))
-	require.ErrorIs(t, err, ErrUnregisteredStore)
+	require.ErrorIs(t, err, registry.ErrUnregisteredStore)
 	require.ErrorContains(t, err, directory)
 	require.NoError(t, n.Process().FS().Rename(directory, "/kept"))
 	n.Kill()

@@ -28,7 +28,7 @@ func TestUnreplicatedForcedEntryIsWrittenAgain(t *testing.T) {
 			c.writeMany(positionCount)
 			c.RunFor(100 * time.Millisecond)
 			c.removeByUnreplicatedMembership(damaged)
-			forced := damaged.host.tombstones[firstShard].Membership.Entry
+			forced := damaged.host.registry.GetTombstone(firstShard).Membership.Entry
 			require.False(t, remaining.getLog().HasEntry(forced))
 			if survivor.restoreDisk(image); test.isErased {
 				survivor.eraseDisk()
@@ -104,10 +104,10 @@ func TestKnownBugSurvivorWithADeletedStoreLosesItsForcedEntry(t *testing.T) {
 	c.addVoter(c.nodes[3])
 	c.changeMember(Remove, skipping)
 	skipping.start()
-	c.waitUntil("the tombstone", func() bool { return skipping.host.tombstones[firstShard].id == 3 })
+	c.waitUntil("the tombstone", func() bool { return skipping.host.registry.GetTombstone(firstShard).ID == 3 })
 	require.Len(t, faulty.getStatus(child).Descriptor.ListVoters(), 3)
 
-	for _, file := range faulty.Disk().ListFiles(faulty.host.getStoreDirectory(child, 1)) {
+	for _, file := range faulty.Disk().ListFiles(faulty.host.registry.GetStoreDirectory(child, 1)) {
 		require.NoError(t, faulty.Disk().FS().Remove(file))
 	}
 	restarted.Kill()

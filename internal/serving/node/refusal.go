@@ -10,7 +10,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/disk/durable"
 	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
-	"github.com/jorvik-market/jorvik/internal/replication/replica"
+	"github.com/jorvik-market/jorvik/internal/replication/registry"
 )
 
 var (
@@ -67,7 +67,7 @@ func getRemedy(err error) string {
 		return "check the disk and start the server again. If the error lasts, " + rebuildRemedy
 	case isAny(syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM):
 		return "raise the process's limit on open files or memory"
-	case isAny(replica.ErrUnregisteredStore):
+	case isAny(registry.ErrUnregisteredStore):
 		return "repair that store, or move it out of the data directory and keep it. The server then starts with its other stores"
 	}
 	return "if --data-dir is wrong, a disk is not mounted or files were moved, correct that. Otherwise " + rebuildRemedy

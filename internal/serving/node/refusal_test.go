@@ -16,7 +16,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/disk/durable"
 	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
-	"github.com/jorvik-market/jorvik/internal/replication/replica"
+	"github.com/jorvik-market/jorvik/internal/replication/registry"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
@@ -140,5 +140,5 @@ func TestMissingOrForeignLogBesideStoresIsRefused(t *testing.T) {
 }
 
 func TestRefusalOfAnUnregisteredStoreSaysToMoveIt(t *testing.T) {
-	require.Contains(t, getRemedy(errors.Join(raftlog.ErrCorrupt, replica.ErrUnregisteredStore)), "move it out of the data directory and keep it")
+	require.Contains(t, getRemedy(errors.Join(raftlog.ErrCorrupt, registry.ErrUnregisteredStore)), "move it out of the data directory and keep it")
 }

@@ -1,4 +1,4 @@
-package replica
+package registry
 
 import (
 	"fmt"
@@ -8,12 +8,12 @@ import (
 	"github.com/jorvik-market/jorvik/internal/replication/codec"
 )
 
-// verifyLog refuses a Raft log whose registrations cannot be this node's. It runs
+// VerifyLog refuses a Raft log whose registrations cannot be this node's. It runs
 // before the log changes a file, so every start gives the same result.
-func (c *Config) verifyLog(log *raftlog.Log) error {
+func (d *Disk) VerifyLog(log *raftlog.Log) error {
 	ids := log.ListGroups()
 	for _, id := range ids {
-		if err := c.verifyRegistration(id, log.OpenGroup(id)); err != nil {
+		if err := d.verifyRegistration(id, log.OpenGroup(id)); err != nil {
 			return err
 		}
 	}
@@ -25,23 +25,23 @@ func (c *Config) verifyLog(log *raftlog.Log) error {
 		return nil
 	}
 	if hasPeers(log) {
-		// Host.registerStores handles a store that has no registration.
+		// Registry.registerStores handles a store that has no registration.
 		return nil
 	}
 	if log.HasLostEnd() && len(ids) > 0 {
 		// Every replica would be incomplete, and a recovery needs a second server.
 		return fmt.Errorf("%w, and no other server has a replica: %w", raftlog.ErrLostEnd, cause)
 	}
-	unregistered, err := c.listUnregisteredStores(log)
+	unregistered, err := d.listUnregisteredStores(log)
 	if len(unregistered) > 0 {
 		name := fmt.Sprintf(storeNameFormat, unregistered[0].Shard, unregistered[0].Replica)
-		return fmt.Errorf("the store %s has no registration: %w", c.FS.PathJoin(c.Directory, "stores", name), cause)
+		return fmt.Errorf("the store %s has no registration: %w", d.FS.PathJoin(d.Directory, "stores", name), cause)
 	}
 	return err
 }
 
 // verifyRegistration also detects another node's log of version 1, which stores no owner.
-func (c *Config) verifyRegistration(id raftlog.GroupID, group *raftlog.Group) error {
+func (d *Disk) verifyRegistration(id raftlog.GroupID, group *raftlog.Group) error {
 	if id.Shard == 0 {
 		return nil
 	}
@@ -53,9 +53,9 @@ func (c *Config) verifyRegistration(id raftlog.GroupID, group *raftlog.Group) er
 		}
 		return fmt.Errorf("read the registration of replica %d of shard %d: %w", id.Replica, id.Shard, cause)
 	}
-	if member, isMember := record.Membership.FindMember(id.Replica); isMember && member.NodeID != c.NodeID {
+	if member, isMember := record.Membership.FindMember(id.Replica); isMember && member.NodeID != d.NodeID {
 		return fmt.Errorf("%w: it registers replica %d of shard %d for node %d at %s, but this is node %d",
-			raftlog.ErrForeign, id.Replica, id.Shard, member.NodeID, member.Address, c.NodeID)
+			raftlog.ErrForeign, id.Replica, id.Shard, member.NodeID, member.Address, d.NodeID)
 	}
 	return nil
 }

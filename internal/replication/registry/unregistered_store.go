@@ -1,4 +1,4 @@
-package replica
+package registry
 
 import (
 	"errors"
@@ -14,8 +14,8 @@ import (
 var ErrUnregisteredStore = errors.New("a store has no registration")
 
 // listUnregisteredStores returns the stores that have no group in log.
-func (c *Config) listUnregisteredStores(log *raftlog.Log) (unregistered []raftlog.GroupID, err error) {
-	names, err := c.FS.List(c.FS.PathJoin(c.Directory, "stores"))
+func (d *Disk) listUnregisteredStores(log *raftlog.Log) (unregistered []raftlog.GroupID, err error) {
+	names, err := d.FS.List(d.FS.PathJoin(d.Directory, "stores"))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -32,60 +32,60 @@ func (c *Config) listUnregisteredStores(log *raftlog.Log) (unregistered []raftlo
 
 // registerStores blocks on the disk. It makes an incomplete replica of each store whose registration was in a lost
 // end of the log. The store of a split's child may have the last copy of its rows. The next start continues after a crash.
-func (h *Host) registerStores() error {
-	hasIncompleteReplica := slices.ContainsFunc(h.log.ListGroups(), func(id raftlog.GroupID) bool {
-		stored, err := codec.Decode(h.log.OpenGroup(id).Metadata(), codec.ReadRegistration)
-		return err == nil && !stored.IsRemoved && h.log.OpenGroup(id).IsIncomplete()
+func (r *Registry) registerStores() error {
+	hasIncompleteReplica := slices.ContainsFunc(r.log.ListGroups(), func(id raftlog.GroupID) bool {
+		stored, err := codec.Decode(r.log.OpenGroup(id).Metadata(), codec.ReadRegistration)
+		return err == nil && !stored.IsRemoved && r.log.OpenGroup(id).IsIncomplete()
 	})
-	if !hasIncompleteReplica && h.log.CheckGroupList() == nil {
+	if !hasIncompleteReplica && r.log.CheckGroupList() == nil {
 		return nil
 	}
-	ids, err := h.config.listUnregisteredStores(h.log)
+	ids, err := r.listUnregisteredStores(r.log)
 	if err != nil {
 		return err
 	}
 	for _, id := range ids {
-		if err := h.registerStore(id); err != nil {
-			return fmt.Errorf("%w: %w: %s: %w", raftlog.ErrCorrupt, ErrUnregisteredStore, h.getStoreDirectory(id.Shard, id.Replica), err)
+		if err := r.registerStore(id); err != nil {
+			return fmt.Errorf("%w: %w: %s: %w", raftlog.ErrCorrupt, ErrUnregisteredStore, r.GetStoreDirectory(id.Shard, id.Replica), err)
 		}
 	}
 	return nil
 }
 
-func (h *Host) registerStore(id raftlog.GroupID) error {
-	others := slices.DeleteFunc(h.log.ListGroups(), func(other raftlog.GroupID) bool { return other.Shard != id.Shard })
+func (r *Registry) registerStore(id raftlog.GroupID) error {
+	others := slices.DeleteFunc(r.log.ListGroups(), func(other raftlog.GroupID) bool { return other.Shard != id.Shard })
 	if slices.ContainsFunc(others, func(other raftlog.GroupID) bool { return other.Replica > id.Replica }) {
 		// The store's deletion has failed, and a successor has replaced its tombstone.
 		return nil
 	}
-	record, err := h.loadStateRecord(id)
+	record, err := r.loadStateRecord(id)
 	if err != nil || record.Applied.Index == 0 {
 		return err
 	}
 	m := record.Membership
-	if member, _ := m.FindMember(id.Replica); m.ID != id.Shard || member.NodeID != h.config.NodeID {
+	if member, _ := m.FindMember(id.Replica); m.ID != id.Shard || member.NodeID != r.NodeID {
 		return fmt.Errorf("it holds shard %d with members %v", m.ID, m.Replicas)
 	}
 	for _, predecessor := range others {
-		group := h.log.OpenGroup(predecessor)
+		group := r.log.OpenGroup(predecessor)
 		if stored, err := codec.Decode(group.Metadata(), codec.ReadRegistration); err == nil && !stored.IsRemoved {
 			// A node has one replica of a shard at a time, so this one's tombstone is lost too.
 			group.Append(raftlog.Write{Metadata: codec.Registration{IsRemoved: true, IsCorrupt: true, Membership: m}.Encode()}, nil)
 		}
 	}
-	h.config.Logger.Warn("registering a store again, because the raft log has lost its registration", "shard", id.Shard, "replica", id.Replica)
-	h.log.OpenGroup(id).Append(raftlog.Write{Reset: &record.Applied, IsIncomplete: true, Metadata: codec.Registration{Membership: m}.Encode()}, nil)
+	r.Logger.Warn("registering a store again, because the raft log has lost its registration", "shard", id.Shard, "replica", id.Replica)
+	r.log.OpenGroup(id).Append(raftlog.Write{Reset: &record.Applied, IsIncomplete: true, Metadata: codec.Registration{Membership: m}.Encode()}, nil)
 	return nil
 }
 
-func (h *Host) loadStateRecord(id raftlog.GroupID) (codec.StateRecord, error) {
-	store, err := h.config.Engine.Open(h.getStoreDirectory(id.Shard, id.Replica), h.getStoreOwner(id.Shard, id.Replica))
+func (r *Registry) loadStateRecord(id raftlog.GroupID) (codec.StateRecord, error) {
+	store, err := r.Engine.Open(r.GetStoreDirectory(id.Shard, id.Replica), r.GetStoreOwner(id.Shard, id.Replica))
 	if err != nil {
 		return codec.StateRecord{}, err
 	}
-	loaded, err := loadStore(store)
+	loaded, err := LoadStore(store)
 	if err == nil {
-		loaded.view.Release()
+		loaded.View.Release()
 	}
-	return loaded.record, errors.Join(err, store.Close())
+	return loaded.Record, errors.Join(err, store.Close())
 }
