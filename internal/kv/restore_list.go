@@ -12,12 +12,12 @@ type RestoreList []byte
 // maxListedRowOverhead bounds the bytes of a listed row beside its key and its value.
 const maxListedRowOverhead = 2 + 2 + 1 + 3*binary.MaxVarintLen64
 
-// HasRoom reports whether the list may take row.
-func (l RestoreList) HasRoom(row *Row) bool {
+// HasCapacity reports whether the list may take row.
+func (l RestoreList) HasCapacity(row *Row) bool {
 	return len(l)+len(row.Key)+len(row.Value)+maxListedRowOverhead <= MaxValueSize
 }
 
-// Append returns the list with row added. It requires HasRoom.
+// Append returns the list with row added. It requires HasCapacity.
 func (l RestoreList) Append(row *Row) RestoreList {
 	l = append(wire.AppendBytes(l, row.Key), 0, 0)
 	start := len(l)

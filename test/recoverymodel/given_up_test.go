@@ -6,9 +6,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// recoversGivenUpChild lets a command continue the parent from before its split on the running servers. It reports whether
+// recoversAbandonedChild lets a command continue the parent from before its split on the running servers. It reports whether
 // a second command can then recover the child, after any other servers have returned and the parent's voters have or have not stopped.
-func (m *model) recoversGivenUpChild(running serverSet) bool {
+func (m *model) recoversAbandonedChild(running serverSet) bool {
 	parent, child := &m.groups[parentGroup], &m.groups[childGroup]
 	if m.findNewestKnown(child, m.getServers()&^running) == 0 || !m.recoverByCommand(parent, running) {
 		return false
@@ -30,7 +30,7 @@ func (m *model) recoversGivenUpChild(running serverSet) bool {
 // The steps declare one of two voters lost, whose disk would later continue the parent beside its child. S33 refuses
 // that command. See journal/bugs/bug-second-accepted-loss-recovers-given-up-child.md.
 func TestDeclaredDiskContinuesNoParentBesideItsChild(t *testing.T) {
-	c := weakenedCase{"child_beside_obsolete_parent", noWeakening, givenUpChildWalks, propertyNoPanic}
+	c := weakenedCase{"child_beside_obsolete_parent", noWeakening, abandonedChildWalks, propertyNoPanic}
 	taken, violated := c.replayTrace(noWeakening, c.loadTrace(t))
 	require.Zero(t, violated)
 	m := newModel(c.scenario, noWeakening, c.checked)
@@ -38,5 +38,5 @@ func TestDeclaredDiskContinuesNoParentBesideItsChild(t *testing.T) {
 		m.takeStep(next)
 	}
 	require.NotContains(t, formatTrace(taken), "names {C}")
-	require.False(t, m.recoversGivenUpChild(serverB|serverD))
+	require.False(t, m.recoversAbandonedChild(serverB|serverD))
 }

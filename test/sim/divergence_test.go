@@ -30,21 +30,21 @@ func runScriptedSeeds(t *testing.T, injectFaults func(*injector)) {
 func TestServerOnDivergedCopy(t *testing.T) {
 	runScriptedSeeds(t, func(f *injector) {
 		f.waitForConvergence()
-		stray := drawElement(f.Random(), f.servers...)
-		strayDisk := f.runCopy()[stray]
+		diverged := drawElement(f.Random(), f.servers...)
+		divergedDisk := f.runCopy()[diverged]
 		f.startAll()
 		f.waitForConvergence()
 
-		stray.Kill()
-		ownDisk := stray.Disk()
-		stray.ReplaceDisk(strayDisk)
-		f.runUnmonitored(func() { f.startServer(stray) })
+		diverged.Kill()
+		ownDisk := diverged.Disk()
+		diverged.ReplaceDisk(divergedDisk)
+		f.runUnmonitored(func() { f.startServer(diverged) })
 		f.RunFor(f.DrawDuration(time.Second, 8*time.Second))
-		stray.Kill()
+		diverged.Kill()
 		if f.DrawBool(0.5) {
-			f.waitForCommitsWithout(stray)
+			f.waitForCommitsWithout(diverged)
 		}
-		stray.ReplaceDisk(ownDisk)
+		diverged.ReplaceDisk(ownDisk)
 	})
 }
 

@@ -84,7 +84,7 @@ func (c *cluster) logReplicas() {
 		for _, status := range s.getReplicas() {
 			s.surveyReplica(status.Descriptor.ID, func(report recovery.ReplicaReport) {
 				c.logger.Info("replica", "shard", status.Descriptor.ID, "host", s.Address(), "leader", status.Leader, "applied", status.AppliedIndex,
-					"obstacle", status.BlockingError, "followers", fmt.Sprintf("%+v", status.Followers), "report", fmt.Sprintf("%+v", report))
+					"blocking_error", status.BlockingError, "followers", fmt.Sprintf("%+v", status.Followers), "report", fmt.Sprintf("%+v", report))
 			})
 		}
 	}

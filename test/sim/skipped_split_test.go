@@ -14,10 +14,10 @@ var pathSkippedSplitAccepted = coverage.NewPath("sim_skipped_split_accepted")
 
 // isReportedAs reports whether a replica, or the last command, gives target as the reason why the shard waits.
 func (o *operator) isReportedAs(shard keyspace.ShardID, target error) bool {
-	hasObstacle := func(status replica.Status) bool {
+	hasBlockingError := func(status replica.Status) bool {
 		return status.Descriptor.ID == shard && errors.Is(status.BlockingError, target)
 	}
-	return slices.ContainsFunc(o.servers, func(s *server) bool { return slices.ContainsFunc(s.getReplicas(), hasObstacle) }) ||
+	return slices.ContainsFunc(o.servers, func(s *server) bool { return slices.ContainsFunc(s.getReplicas(), hasBlockingError) }) ||
 		slices.ContainsFunc(o.lastResults, func(result recovery.Result) bool { return result.Shard == shard && errors.Is(result.Err, target) })
 }
 

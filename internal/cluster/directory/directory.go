@@ -70,7 +70,7 @@ func (d *Directory) MayFollow(reported keyspace.Descriptor) bool {
 // IsNewer reports whether MergeShard would change the directory.
 func (d *Directory) IsNewer(reported Record) bool {
 	known := d.FindShard(reported.ID)
-	return (known == nil || reported.Epoch > known.Epoch || reported.Term > known.Term) && !d.isGivenUp(reported)
+	return (known == nil || reported.Epoch > known.Epoch || reported.Term > known.Term) && !d.isAbandoned(reported)
 }
 
 // MergeShard takes the newer descriptor and the newer leader, so reports may
@@ -79,7 +79,7 @@ func (d *Directory) MergeShard(reported Record) {
 	if !d.IsNewer(reported) {
 		return
 	}
-	d.unlistGivenUpChildren(reported)
+	d.unlistAbandonedChildren(reported)
 	index, isFound := d.searchShards(reported.ID)
 	if !isFound {
 		d.Shards = slices.Insert(d.Shards, index, reported)

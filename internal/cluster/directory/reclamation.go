@@ -20,12 +20,12 @@ func (r reclamation) excludes(record Record) bool {
 	return record.ID != keyspace.MetaShardID && record.Term < r.Term && r.Range.Contains(record.Range.Start)
 }
 
-// isGivenUp reports whether a stored reclamation excludes reported.
-func (d *Directory) isGivenUp(reported Record) bool {
+// isAbandoned reports whether a stored reclamation excludes reported.
+func (d *Directory) isAbandoned(reported Record) bool {
 	return slices.ContainsFunc(d.Shards, func(known Record) bool { return known.Reclaimed.excludes(reported) })
 }
 
-// unlistGivenUpChildren deletes the other shards that parent.Reclaimed excludes.
-func (d *Directory) unlistGivenUpChildren(parent Record) {
+// unlistAbandonedChildren deletes the other shards that parent.Reclaimed excludes.
+func (d *Directory) unlistAbandonedChildren(parent Record) {
 	d.Shards = slices.DeleteFunc(d.Shards, func(known Record) bool { return known.ID != parent.ID && parent.Reclaimed.excludes(known) })
 }

@@ -2,7 +2,6 @@ package meta
 
 import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
-	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
 // lossRecord marks the last recovery that may have given up commits of the metadata group (S38).
@@ -16,7 +15,7 @@ type lossRecord struct {
 // recordLoss precedes the oracle's first answer in a leadership. It logs a lossRecord if
 // a recovery has skipped recovery.UnseenTermCount terms since the last one.
 func (l *leader) recordLoss() {
-	if _, term := l.group.Leader(); term/recovery.UnseenTermCount > l.state.Loss.Term/recovery.UnseenTermCount {
+	if _, term := l.group.Leader(); term/keyspace.UnseenTermCount > l.state.Loss.Term/keyspace.UnseenTermCount {
 		l.propose(command{Loss: lossRecord{Term: term, FirstTS: l.oracle.Issue()}})
 	}
 }

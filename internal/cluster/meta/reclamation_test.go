@@ -11,17 +11,17 @@ import (
 
 // These entries have the encoding of release 09c3f79, without the replicas. An accepted loss has undone the split that created shard 3.
 const (
-	parentEntry       = `{"Shards":[{"ID":2,"Range":{"Start":0,"End":8},"Epoch":1,"Leader":"a","Term":2}]}`
-	givenUpChildEntry = `{"Shards":[{"ID":3,"Range":{"Start":4,"End":8},"Epoch":9,"Leader":"b","Term":5}]}`
-	acceptedLossEntry = `{"Shards":[{"ID":2,"Range":{"Start":0,"End":8},"Epoch":2,"Leader":"a","Term":269126980,` +
+	parentEntry         = `{"Shards":[{"ID":2,"Range":{"Start":0,"End":8},"Epoch":1,"Leader":"a","Term":2}]}`
+	abandonedChildEntry = `{"Shards":[{"ID":3,"Range":{"Start":4,"End":8},"Epoch":9,"Leader":"b","Term":5}]}`
+	acceptedLossEntry   = `{"Shards":[{"ID":2,"Range":{"Start":0,"End":8},"Epoch":2,"Leader":"a","Term":269126980,` +
 		`"Reclaimed":{"Range":{"Start":0,"End":8},"Term":268435459}}]}`
 	laterChildEntry = `{"Shards":[{"ID":4,"Range":{"Start":4,"End":8},"Epoch":3,"Leader":"a","Term":269126981}]}`
 )
 
-func TestStoredAcceptedLossKeepsAGivenUpChildUnlisted(t *testing.T) {
+func TestStoredAcceptedLossKeepsAnAbandonedChildUnlisted(t *testing.T) {
 	for name, entries := range map[string][]string{
-		"child before the loss": {parentEntry, givenUpChildEntry, acceptedLossEntry, laterChildEntry},
-		"child after the loss":  {parentEntry, acceptedLossEntry, givenUpChildEntry, laterChildEntry},
+		"child before the loss": {parentEntry, abandonedChildEntry, acceptedLossEntry, laterChildEntry},
+		"child after the loss":  {parentEntry, acceptedLossEntry, abandonedChildEntry, laterChildEntry},
 	} {
 		for checkpointIndex := range entries {
 			var s state

@@ -2,7 +2,6 @@ package meta
 
 import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
-	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
 // allocateShardID returns an ID that no shard has had, given the leader's term.
@@ -12,7 +11,7 @@ import (
 // splits that are still in a log. Such a recovery raises the term by recovery.UnseenTermCount (S27),
 // so an ID that is at least the term's multiple of that skips those too.
 func (l *leader) allocateShardID(term uint64) keyspace.ShardID {
-	id := max(l.executor.nextShardID, keyspace.ShardID(term-term%recovery.UnseenTermCount))
+	id := max(l.executor.nextShardID, keyspace.ShardID(term-term%keyspace.UnseenTermCount))
 	for i := range l.state.Shards {
 		id = max(id, l.state.Shards[i].ID+1)
 	}

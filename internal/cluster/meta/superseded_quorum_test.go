@@ -9,7 +9,6 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/cluster/directory"
-	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 	"github.com/jorvik-market/jorvik/internal/replication/replica"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
@@ -113,16 +112,16 @@ func (s copyScenario) reportShard(from keyspace.Address, descriptor keyspace.Des
 // The directory is from before the split, and the parent has no leader that could report it.
 func TestChildOfASilentParentWithAnAcceptedLossIsListed(t *testing.T) {
 	s := newCopyScenario(t)
-	s.reportShard("a", s.own, recovery.UnseenTermCount+3)
+	s.reportShard("a", s.own, keyspace.UnseenTermCount+3)
 	child := s.own
 	child.ID, child.Range.Start, child.Epoch = 4, 4, 7
-	s.reportShard("b", child, recovery.UnseenTermCount+4)
+	s.reportShard("b", child, keyspace.UnseenTermCount+4)
 	require.NotNil(t, s.state.FindShard(child.ID))
 }
 
 // It passes only while the bug exists. Release 838b2c3 has listed shard 3, whose split an accepted loss had undone, beside its parent.
 func TestKnownBugChildThatAnEarlierReleaseListedBesideItsParentStopsPlacement(t *testing.T) {
-	const forcedTerm = 3 + recovery.UnseenTermCount
+	const forcedTerm = 3 + keyspace.UnseenTermCount
 	s := newCopyScenario(t)
 	child := s.copied
 	child.ID, child.Range.Start = 3, 4

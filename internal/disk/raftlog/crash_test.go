@@ -44,7 +44,7 @@ func readModelWith(t *testing.T, l *Log, readEntries func(*testing.T, *Group) []
 		require.NoError(t, err)
 		state := g.HardState()
 		model[id] = groupModel{
-			truncated: EntryID{first - 1, term}, entries: readEntries(t, g), metadata: string(g.Metadata()),
+			truncated: EntryID{Index: first - 1, Term: term}, entries: readEntries(t, g), metadata: string(g.Metadata()),
 			hardState: hardState{state.GetTerm(), state.GetVote(), state.GetCommit()},
 		}
 	}

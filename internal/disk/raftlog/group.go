@@ -9,12 +9,12 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 )
 
 // EntryID identifies a log entry.
-type EntryID struct {
-	Index, Term uint64
-}
+type EntryID = keyspace.EntryID
 
 // Write is an atomic change to one group. Its fields apply in the order of
 // their declaration, and zero values change nothing.

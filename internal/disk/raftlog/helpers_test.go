@@ -140,7 +140,7 @@ type entryValue struct {
 
 func copyEntries(entries []*raftpb.Entry) (values []entryValue) {
 	for _, entry := range entries {
-		values = append(values, entryValue{EntryID{entry.GetIndex(), entry.GetTerm()}, entry.GetType(), string(entry.GetData())})
+		values = append(values, entryValue{EntryID{Index: entry.GetIndex(), Term: entry.GetTerm()}, entry.GetType(), string(entry.GetData())})
 	}
 	return values
 }

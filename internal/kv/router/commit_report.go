@@ -7,7 +7,6 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/wire"
 	"github.com/jorvik-market/jorvik/internal/kv"
-	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
 const (
@@ -34,7 +33,7 @@ func (r *Router) recordCommit(header kv.ReplyHeader) {
 // could contradict this process's answers. A leader after a loss that an operator has accepted has a far higher term.
 func (r *Router) reportLostCommit(from keyspace.Address, header kv.ReplyHeader) (isLost bool) {
 	last, inherited := r.commits[header.Shard], header.Inherited
-	if inherited.Index == 0 || inherited.Index >= last.Index && inherited.Term >= last.Term || header.Term-last.Term >= recovery.UnseenTermCount/2 {
+	if inherited.Index == 0 || inherited.Index >= last.Index && inherited.Term >= last.Term || header.Term-last.Term >= keyspace.UnseenTermCount/2 {
 		return false
 	}
 	if reporter, isReporter := r.config.Directory.(RollbackReporter); isReporter {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
-	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
 func TestLastAcknowledgedWriteIsReportedWhileTheShardHasNoLeader(t *testing.T) {
@@ -53,7 +52,7 @@ func TestLeaderWithoutAnAcknowledgedWriteAnswersNothing(t *testing.T) {
 		"older release": {4, kv.CommitReport{}, true},
 		"shorter log":   {4, kv.CommitReport{Term: 3, Index: 8}, false},
 		"earlier term":  {4, kv.CommitReport{Term: 2, Index: 20}, false},
-		"accepted loss": {3 + recovery.UnseenTermCount, kv.CommitReport{Term: 2 + recovery.UnseenTermCount, Index: 8}, true},
+		"accepted loss": {3 + keyspace.UnseenTermCount, kv.CommitReport{Term: 2 + keyspace.UnseenTermCount, Index: 8}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newOneShardHarness(t)

@@ -44,7 +44,7 @@ type heldWindows struct {
 	hasReservations bool
 }
 
-func (w *worker) hasRoom() bool { return w.inbox.GetState() == flow.StateOpen }
+func (w *worker) hasCapacity() bool { return w.inbox.GetState() == flow.StateOpen }
 
 // enqueue is safe for concurrent use.
 func (w *worker) enqueue(transactions []transaction, keyCount int) {

@@ -126,7 +126,7 @@ func (c *Coordinator) IsOverloaded(caller *flow.Caller) bool {
 
 func (c *Coordinator) findWorkerWithRoom() *worker {
 	for _, w := range c.workers {
-		if w.hasRoom() {
+		if w.hasCapacity() {
 			return w
 		}
 	}

@@ -53,7 +53,7 @@ func (r *restoration) getRow(index int32) kv.Row {
 func (r *restoration) sendList(rowIndexes []int32) (rowCount int) {
 	for r.scratch = r.scratch[:0]; rowCount < len(rowIndexes); rowCount++ {
 		row := r.getRow(rowIndexes[rowCount])
-		if !r.scratch.HasRoom(&row) {
+		if !r.scratch.HasCapacity(&row) {
 			break
 		}
 		r.scratch = r.scratch.Append(&row)

@@ -76,7 +76,7 @@ func (c *Coordinator) SubmitSequence(maxCount int, transactions iter.Seq[*Transa
 
 func (c *Coordinator) chooseWorkerWithRoom() *worker {
 	w := c.chooseWorker()
-	if w.hasRoom() {
+	if w.hasCapacity() {
 		return w
 	}
 	return cmp.Or(c.findWorkerWithRoom(), w)

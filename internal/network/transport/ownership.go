@@ -123,9 +123,9 @@ func (t *TCP) checkOwnAddress() {
 }
 
 // reportAddressInUse passes the error that it returns to Config.OnAddressInUse.
-func (t *TCP) reportAddressInUse(witness string) error {
+func (t *TCP) reportAddressInUse(reporter string) error {
 	err := fmt.Errorf("%w: %s dialed --advertise %s and reached that server; stop it first, or give this one its own --advertise and an empty --data-dir",
-		ErrAddressInUse, witness, t.address)
+		ErrAddressInUse, reporter, t.address)
 	t.config.OnAddressInUse(err)
 	return err
 }

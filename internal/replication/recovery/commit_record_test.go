@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 )
 
 func TestDeclarationKeepsTheRecordedCommit(t *testing.T) {
@@ -20,7 +22,7 @@ func TestDeclarationKeepsTheRecordedCommit(t *testing.T) {
 	require.NoError(t, err)
 
 	// The record follows an earlier accepted loss, of which neither replica has heard.
-	recorded := EntryID{Index: 6, Term: 3 * UnseenTermCount}
+	recorded := EntryID{Index: 6, Term: 3 * keyspace.UnseenTermCount}
 	survey.Directory.Commits[dataShardID] = recorded
 	_, err = NewPlan(dataShardID, survey, authority)
 	require.ErrorIs(t, err, ErrCommitsMissing)

@@ -3,6 +3,8 @@ package recovery
 import (
 	"fmt"
 	"slices"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 )
 
 // ErrNoConfirmingPeer reports commits since a cold start that only one restarted replica has (S28). It wraps ErrDiverged.
@@ -19,7 +21,7 @@ func (h History) FindColdStartTerm(m Membership) (term uint64) {
 		beforeLast, previous = previous, end
 	}
 	// A leader's first entry is never a membership, and only an accepted loss forces several entries in one term.
-	if previous == m.Entry && (beforeLast.Term < previous.Term && beforeLast.Index+1 == previous.Index || previous.Term-beforeLast.Term >= UnseenTermCount) {
+	if previous == m.Entry && (beforeLast.Term < previous.Term && beforeLast.Index+1 == previous.Index || previous.Term-beforeLast.Term >= keyspace.UnseenTermCount) {
 		return 0
 	}
 	return term

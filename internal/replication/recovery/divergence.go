@@ -18,8 +18,8 @@ type Divergence struct {
 	isPermanent bool
 	// mayBeCopy reports that the peer's history has left this replica's by a cold start.
 	mayBeCopy bool
-	// isGivenUp reports that the peer's history has left this replica's by an accepted loss, which casts no doubt on this disk.
-	isGivenUp bool
+	// isAbandoned reports that the peer's history has left this replica's by an accepted loss, which casts no doubt on this disk.
+	isAbandoned bool
 }
 
 // IsFinal reports that the cluster has removed this replica, so that no later report of the peer can end d.
@@ -42,7 +42,7 @@ func (t *HistoryTracker) RecordDivergence(report MembershipReport, tick int64) (
 	}
 	d.lastReportTick, d.isBlocking = tick, report.Membership.Epoch >= t.local.GetMembership().Epoch
 	own := t.getOwnHistory()
-	d.isGivenUp = own.WasGivenUpBy(report.History)
+	d.isAbandoned = own.WasAbandonedBy(report.History)
 	if report.IsConfirmed && report.Membership.HasRemoved(t.config.ID) {
 		d.mayBeCopy = report.History.MayBeCopyOf(own)
 		d.isPermanent = d.isPermanent || !d.mayBeCopy || own.MayBeCopyOf(report.History)
@@ -81,13 +81,13 @@ func (t *HistoryTracker) CheckDivergences() error {
 
 // CheckConflict returns why this shard gives the server's other replicas a Conflict, or nil.
 func (t *HistoryTracker) CheckConflict() error {
-	if slices.ContainsFunc(t.divergences, func(d *Divergence) bool { return t.IsBlockedBy(d) && !d.isGivenUp }) {
+	if slices.ContainsFunc(t.divergences, func(d *Divergence) bool { return t.IsBlockedBy(d) && !d.isAbandoned }) {
 		return t.CheckDivergences()
 	}
 	return t.CheckConfirmingPeer()
 }
 
-// IsGivenUp reports that a peer has left this replica's history by an accepted loss, and that no peer has diverged otherwise.
-func (t *HistoryTracker) IsGivenUp() bool {
-	return len(t.divergences) > 0 && !slices.ContainsFunc(t.divergences, func(d *Divergence) bool { return !d.isGivenUp })
+// IsAbandoned reports that a peer has left this replica's history by an accepted loss, and that no peer has diverged otherwise.
+func (t *HistoryTracker) IsAbandoned() bool {
+	return len(t.divergences) > 0 && !slices.ContainsFunc(t.divergences, func(d *Divergence) bool { return !d.isAbandoned })
 }

@@ -5,14 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 )
 
-// MaxTermSkip bounds the random number of terms that the first election after S15 skips. A copy of the
-// disks that runs by itself starts with such an election, so it commits in no term of the original (S28).
-const MaxTermSkip = 1 << 20
-
 // ColdStartTermSkip is the least skip of a cold start: an election among processes of which none has known a leader, as in a copy. Other skips are lower.
-const ColdStartTermSkip = MaxTermSkip / 2
+const ColdStartTermSkip = keyspace.MaxTermSkip / 2
 
 // ErrDiverged reports replicas of one group that have committed different entries at one index (S28).
 var ErrDiverged = errors.New("a replica has another history")
@@ -71,14 +69,14 @@ func (h History) Excludes(entry EntryID) bool {
 // Otherwise h is the cluster's history, or one that a recovery has replaced, or the two have no known common entry.
 func (h History) MayBeCopyOf(other History) bool {
 	skip := h.findSkipAfterFork(other)
-	return skip >= ColdStartTermSkip && skip < UnseenTermCount
+	return skip >= ColdStartTermSkip && skip < keyspace.UnseenTermCount
 }
 
-// WasGivenUpBy reports whether other has left h by an accepted loss, and h has continued without one or a cold start.
+// WasAbandonedBy reports whether other has left h by an accepted loss, and h has continued without one or a cold start.
 // A copy that has run has one of those.
-func (h History) WasGivenUpBy(other History) bool {
+func (h History) WasAbandonedBy(other History) bool {
 	index, isFound := h.FindCommonIndex(other.Log)
-	return isFound && other.findSkipAfterFork(h) >= UnseenTermCount && h.findSkipAfter(h.getEntry(index).Term, ColdStartTermSkip) == 0
+	return isFound && other.findSkipAfterFork(h) >= keyspace.UnseenTermCount && h.findSkipAfter(h.getEntry(index).Term, ColdStartTermSkip) == 0
 }
 
 // findSkipAfterFork returns by how much the first term of h after its last common entry with other exceeds that entry's, or zero.
@@ -97,7 +95,7 @@ func (h History) HasLostTerm(term uint64) bool {
 	previous := h.Start.Term
 	for _, end := range h.TermEnds {
 		if previous < term && term < end.Term {
-			return end.Term-previous < UnseenTermCount
+			return end.Term-previous < keyspace.UnseenTermCount
 		}
 		previous = end.Term
 	}
@@ -171,8 +169,8 @@ func (g *group) compareServers(a, b *ServerReport) error {
 			continue
 		}
 		// Only the server that has accepted the loss can be a copy, and it has no log of this shard.
-		isExplained := report.History.WasGivenUpBy(other.History) && second.Log.GetLast().Index == 0 ||
-			other.History.WasGivenUpBy(report.History) && first.Log.GetLast().Index == 0
+		isExplained := report.History.WasAbandonedBy(other.History) && second.Log.GetLast().Index == 0 ||
+			other.History.WasAbandonedBy(report.History) && first.Log.GetLast().Index == 0
 		if !isExplained {
 			return fmt.Errorf("%w: in shard %d, the commits at %s contradict those at %s", ErrDiverged, report.Membership.ID, a.Address, b.Address)
 		}

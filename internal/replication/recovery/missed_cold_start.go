@@ -119,7 +119,7 @@ func (s *Survey) findMissedColdStart(shard keyspace.ShardID, authority Authority
 	missed.followsRecovery = slices.ContainsFunc(holders, func(holder Member) bool {
 		history := holder.Report.History
 		firstSkip := history.findSkipAfter(newestEntry.Term, 1)
-		return history.findSkipAfter(newestEntry.Term, ColdStartTermSkip) >= UnseenTermCount || mayBeDeclared && firstSkip > 0 && firstSkip < ColdStartTermSkip
+		return history.findSkipAfter(newestEntry.Term, ColdStartTermSkip) >= keyspace.UnseenTermCount || mayBeDeclared && firstSkip > 0 && firstSkip < ColdStartTermSkip
 	})
 	return missed, isMissed()
 }

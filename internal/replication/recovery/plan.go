@@ -9,10 +9,6 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 )
 
-// UnseenTermCount is added to the forced term if voters that the survey lacks may
-// have held elections. Routes and the directory ignore a leader with an older term.
-const UnseenTermCount = MaxTermSkip << 8
-
 // The errors of NewPlan. Each may be wrapped.
 var (
 	// ErrHasLeader reports a group that commits.
@@ -364,7 +360,7 @@ func (g *group) buildMembership(survivor, source Member, logged keyspace.Descrip
 		}
 	}
 	if next.Entry.Term++; losesCommits || len(g.missing) > 1 {
-		next.Entry.Term += UnseenTermCount
+		next.Entry.Term += keyspace.UnseenTermCount
 	}
 	for _, m := range g.listReplicasToStop() {
 		// A removal in the log may have committed, and its replica may yet hear of that.

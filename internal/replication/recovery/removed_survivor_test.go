@@ -11,7 +11,7 @@ import (
 // An accepted loss has replaced A and C by B and a spare on server a. B's disk is erased, and only C has heard of it.
 func newRemovedSurvivorSurvey() (survey *Survey, forced State) {
 	forced = newState(keyspace.MetaShardID, replicaB, keyspace.Replica{ID: 4, NodeID: replicaA.NodeID, Address: replicaA.Address})
-	forced.Membership.Epoch, forced.Membership.NextReplicaID, forced.Membership.Entry = 3, 5, EntryID{Index: 6, Term: 2 + UnseenTermCount}
+	forced.Membership.Epoch, forced.Membership.NextReplicaID, forced.Membership.Entry = 3, 5, EntryID{Index: 6, Term: 2 + keyspace.UnseenTermCount}
 	return &Survey{Servers: []ServerReport{
 		newServerReport(replicaA, ConditionRepaired, newState(keyspace.MetaShardID, replicaA, replicaB, replicaC)),
 		newErasedReport(replicaB),

@@ -5,11 +5,10 @@ import (
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
-	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
 )
 
 // EntryID identifies a log entry, and with it the log that ends there.
-type EntryID = raftlog.EntryID
+type EntryID = keyspace.EntryID
 
 // CompareEntries orders last entries as Raft orders logs.
 func CompareEntries(a, b EntryID) int {

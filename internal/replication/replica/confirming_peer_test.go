@@ -253,12 +253,12 @@ func TestRemovedReplicaThatMissedAColdStartIsDeleted(t *testing.T) {
 // meetCopyWithLeader starts nodes 0, 3 and 4 on copies that have removed nodes 1 and 2, and stops them again.
 func (c *cluster) meetCopyWithLeader(copies []diskImage) {
 	history, leaders := c.history, maps.Clone(c.leaders)
-	strays := []*testNode{c.nodes[0], c.nodes[3], c.nodes[4]}
+	divergedNodes := []*testNode{c.nodes[0], c.nodes[3], c.nodes[4]}
 	own := c.nodes[0].copyDisk()
-	c.partition(strays...)
+	c.partition(divergedNodes...)
 	for i, disk := range []diskImage{copies[0], copies[3], copies[4]} {
-		strays[i].hasOtherHistory = true
-		strays[i].restartOn(disk)
+		divergedNodes[i].hasOtherHistory = true
+		divergedNodes[i].restartOn(disk)
 	}
 	c.RunFor(time.Second)
 	c.Heal()
@@ -266,7 +266,7 @@ func (c *cluster) meetCopyWithLeader(copies []diskImage) {
 	for _, n := range c.nodes[1:3] {
 		require.ErrorIs(c.t, n.host.CheckReadiness(), recovery.ErrDiverged)
 	}
-	for _, n := range strays {
+	for _, n := range divergedNodes {
 		n.Kill()
 		n.hasOtherHistory = false
 		n.eraseDisk()
@@ -338,15 +338,15 @@ func TestKnownBugReportOfAStoppedCopyNeedsARestart(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, clusterOptions{nodeCount: 5})
 			copies := c.runCopy(c.copyDisks(), c.moveOffNodes1And2)
-			strays := []*testNode{c.nodes[0], c.nodes[3]}
-			strays[0].restoreDisk(copies[0])
-			strays[1].restoreDisk(copies[3])
+			divergedNodes := []*testNode{c.nodes[0], c.nodes[3]}
+			divergedNodes[0].restoreDisk(copies[0])
+			divergedNodes[1].restoreDisk(copies[3])
 			for _, i := range indexes {
-				c.nodes[i].hasOtherHistory = slices.Contains(strays, c.nodes[i])
+				c.nodes[i].hasOtherHistory = slices.Contains(divergedNodes, c.nodes[i])
 				c.nodes[i].start()
 			}
 			c.requireNoNewValue(5 * time.Second)
-			for _, n := range strays {
+			for _, n := range divergedNodes {
 				n.Kill()
 				n.hasOtherHistory = false
 				n.eraseDisk()

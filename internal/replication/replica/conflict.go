@@ -56,6 +56,6 @@ func (r *replica) withholdLaterTerms(sender keyspace.Replica, response recovery.
 	}
 	isStarting := r.host.clock.GetTick() < r.host.clock.CountTicks(r.config.FailureTimeout)
 	return r.hasOtherReplica(func(state publishedState) bool {
-		return state.isOpening || !state.isGivenUp && (isStarting && len(state.unverifiedPeers) > 0 || slices.Contains(state.unverifiedPeers, sender.Address))
+		return state.isOpening || !state.isAbandoned && (isStarting && len(state.unverifiedPeers) > 0 || slices.Contains(state.unverifiedPeers, sender.Address))
 	})
 }

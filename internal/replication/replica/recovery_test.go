@@ -167,7 +167,7 @@ func TestOldDiskDoesNotRestoreADeclaration(t *testing.T) {
 }
 
 // Node 3 shares no group with node 0 when that is declared lost, and is copied much later.
-func TestBystandersDiskHoldsNoDeclaration(t *testing.T) {
+func TestNonMembersDiskHoldsNoDeclaration(t *testing.T) {
 	c := newCluster(t, clusterOptions{nodeCount: 4})
 	c.nodes[0].Kill()
 	c.nodes[1].Kill()

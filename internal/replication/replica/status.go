@@ -73,9 +73,9 @@ type publishedState struct {
 	damage     error
 	// divergence is the result of CheckDivergences.
 	divergence error
-	// conflict and isGivenUp are the results of CheckConflict and IsGivenUp.
-	conflict  error
-	isGivenUp bool
+	// conflict and isAbandoned are the results of CheckConflict and IsAbandoned.
+	conflict    error
+	isAbandoned bool
 	// hasMissedColdStart reports a replica outside Raft for which GetMissedColdStartTerm is not zero.
 	hasMissedColdStart bool
 	periodicEntryCount uint64
@@ -132,7 +132,7 @@ func (r *replica) publishState() {
 		phase: r.phase, isRunning: r.node != nil, isApplyPaused: r.isApplyPaused, isWarming: r.isWarming(),
 		hasRejoined: r.rejoin.Stage == recovery.StageRejoined && r.applied.Index >= r.rejoin.replayIndex,
 		hasLeader:   r.hasLeader(), divergence: r.histories.CheckDivergences(), hasMissedColdStart: r.node == nil && r.histories.GetMissedColdStartTerm() != 0,
-		conflict: r.histories.CheckConflict(), isGivenUp: r.histories.IsGivenUp(), awaitsCommitRecord: r.awaitsCommitRecord(),
+		conflict: r.histories.CheckConflict(), isAbandoned: r.histories.IsAbandoned(), awaitsCommitRecord: r.awaitsCommitRecord(),
 		isOpening: r.phase == phaseLoading && !r.isInitialized() && !r.hasFailed, unverifiedPeers: r.histories.ListUnverifiedPeers(),
 		membership: r.membership, descriptor: r.appliedMembership.Descriptor, leader: leader,
 		checkpointHistory: r.checkpoint.history,

@@ -33,7 +33,7 @@ func TestZonesRestartWhenCheckStopAllows(t *testing.T) {
 			var report admin.StopReport
 			c.waitUntil(func() error {
 				if report = c.checkStop(admin.StopTarget{Zone: zones[round%len(zones)]}); len(report.Blockers) > 0 {
-					return fmt.Errorf("the obstacles are %v", report.Blockers)
+					return fmt.Errorf("the blockers are %v", report.Blockers)
 				}
 				return nil
 			})
@@ -77,11 +77,11 @@ func TestCheckStopFindsASlowLinkInAnIdleCluster(t *testing.T) {
 					return !isDelayed
 				})
 				c.RunFor(20 * time.Second)
-				obstacles := c.checkStop(admin.StopTarget{Address: "server-0"}).Blockers
+				blockers := c.checkStop(admin.StopTarget{Address: "server-0"}).Blockers
 				if testCase.isRefused {
-					require.Contains(t, fmt.Sprint(obstacles), "the voter at server-1 has a slow link to server-2")
+					require.Contains(t, fmt.Sprint(blockers), "the voter at server-1 has a slow link to server-2")
 				} else {
-					require.Empty(t, obstacles)
+					require.Empty(t, blockers)
 				}
 				require.Empty(t, c.checkStop(admin.StopTarget{Address: "server-2"}).Blockers, "an end of the slow link may stop")
 				c.Intercept(nil)
