@@ -39,6 +39,7 @@ half of the time in bursts of 30 ms. One run each, as p50 / p99 in ms. The secon
 ## Tests that changed
 
 `client/gateway_share_test.go` moved to `internal/serving/balancer/share_test.go`. Its model follows the interval, which is now 50 ms.
+The TypeScript client's `latency.test.ts` became `balancer.test.ts`, which sends orders through the selection instead of filling in samples.
 
 ## Packets between clients and gateways
 

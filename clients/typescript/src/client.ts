@@ -20,7 +20,7 @@ import { watchStream } from "./watch.js";
 const orderMethods = api.OrderService.method;
 const catalogMethods = api.CatalogService.method;
 
-/** The period of deadline checks, health checks and latency comparisons. */
+/** The period of deadline checks and health checks. */
 const maintenanceIntervalMs = 125;
 
 export interface CallOptions {
@@ -59,7 +59,7 @@ export class JorvikClient {
       () => {
         const now = performance.now();
         this.#pending.expireRequests(now);
-        this.#placer.maintainStreams(now);
+        this.#placer.maintainStreams();
         this.#gateways.maintainGateways(now);
       },
       Math.min(maintenanceIntervalMs, config.failoverTimeoutMs / 8),

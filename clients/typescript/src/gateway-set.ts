@@ -1,15 +1,17 @@
+import { Balancer } from "./balancer.js";
 import { createMismatchFailure } from "./cluster-pin.js";
 import type { Config } from "./config.js";
 import { Code, Failure } from "./errors.js";
 import { Gateway, type GatewayPeers } from "./gateway.js";
+import type { RequestKind } from "./gateway-share.js";
 import { Host } from "./host.js";
-import { GatewayShare } from "./latency.js";
 
 /** A client's gateways, and the one cluster that it stays with. */
 export class GatewaySet implements GatewayPeers {
   /** It never changes once it is set, and no request is sent before. */
   clusterId: string | undefined;
   readonly #hosts: Host[];
+  readonly #balancer = new Balancer<Gateway>();
   #gateways: Gateway[] = [];
   #survey: Promise<Failure | undefined> | undefined;
   #isClosed = false;
@@ -50,37 +52,25 @@ export class GatewaySet implements GatewayPeers {
     return undefined;
   }
 
-  /**
-   * Returns the less loaded of two available gateways, among which a slow one is drawn by its share. It returns
-   * `previous` only if no other is available, and an unavailable gateway only if all are.
-   */
-  selectGateway(previous: Gateway | undefined): Gateway | Failure {
-    const gateways = this.#gateways;
-    const startIndex = Math.floor(Math.random() * gateways.length);
-    let selected: Gateway | undefined, slow: Gateway | undefined, unavailable: Gateway | undefined;
-    for (let offset = 0; offset < gateways.length; offset++) {
-      const candidate = gateways[(startIndex + offset) % gateways.length];
-      if (candidate === undefined || candidate.isAvoided) continue;
-      unavailable ??= candidate;
-      if (candidate === previous || !candidate.isAvailable) continue;
-      if (!candidate.latency.drawCandidacy()) slow = candidate;
-      else if (selected === undefined) selected = candidate;
-      else return candidate.requestCount < selected.requestCount ? candidate : selected;
-    }
-    const repeated = previous?.isAvailable && !previous.isAvoided ? previous : undefined;
-    return selected ?? slow ?? repeated ?? unavailable ?? this.#createUnavailableFailure();
+  /** Returns `previous` only if no other is available, and an unavailable gateway only if all are. */
+  selectGateway(previous: Gateway | undefined, kind: RequestKind): Gateway | Failure {
+    const selected = this.#balancer.selectGateway(this.#gateways, performance.now(), kind, previous);
+    if (selected !== undefined) return selected;
+    if (previous?.isSelectable) return previous;
+    const listed = this.#gateways.filter((gateway) => !gateway.isAvoided);
+    return listed[Math.floor(Math.random() * listed.length)] ?? this.#createUnavailableFailure();
   }
 
   /** Returns a connected gateway. After a failure, nothing has been sent. */
-  async connectGateway(previous: Gateway | undefined): Promise<Gateway | Failure> {
+  async connectGateway(previous: Gateway | undefined, kind: RequestKind = "call"): Promise<Gateway | Failure> {
     const surveyFailure = this.clusterId === undefined ? await this.surveyGateways() : undefined;
-    const gateway = surveyFailure ?? this.selectGateway(previous);
+    const gateway = surveyFailure ?? this.selectGateway(previous, kind);
     if (gateway instanceof Failure || gateway.isConnected) return gateway;
     return (await gateway.connect()) ?? gateway;
   }
 
   hasAlternative(gateway: Gateway): boolean {
-    return this.#gateways.some((other) => other !== gateway && other.isAvailable && !other.isAvoided);
+    return this.#gateways.some((other) => other !== gateway && other.isSelectable);
   }
 
   maintainGateways(now: number): void {
@@ -89,8 +79,6 @@ export class GatewaySet implements GatewayPeers {
     // Until then only the survey checks health, so that it sees all gateways at one time.
     if (this.clusterId === undefined) return;
     for (const gateway of this.#gateways) gateway.monitorHealth();
-    const shares = this.#gateways.map((gateway) => gateway.latency);
-    GatewayShare.updateShares(shares, now);
   }
 
   close(): void {

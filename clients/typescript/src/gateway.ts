@@ -27,7 +27,7 @@ import {
 import { clusterIdHeader, createMismatchFailure, isClusterRefusal, unknownClusterId } from "./cluster-pin.js";
 import { type Address, type Config, formatAddress } from "./config.js";
 import { Code, Failure } from "./errors.js";
-import { GatewayShare } from "./latency.js";
+import { GatewayShare } from "./gateway-share.js";
 
 const channelOptions: ChannelOptions = {
   // gRPC would silently resend a call that ends with REFUSED_STREAM, which HAProxy also gives after forwarding it.
@@ -59,7 +59,7 @@ export interface GatewayPeers {
 /** The connection to one gateway, and its health. */
 export class Gateway {
   readonly address: string;
-  readonly latency = new GatewayShare();
+  readonly share = new GatewayShare();
   /** A preference in the selection of a gateway, never a requirement. */
   isAvailable = true;
   /** Its host name no longer lists it, and lists another gateway that is available. */
@@ -67,8 +67,9 @@ export class Gateway {
   isClosed = false;
   /** Set by every response, and cleared by `monitorHealth`. */
   hasResponded = false;
-  /** The orders, calls and watches that are queued or in flight. */
+  /** The orders and unary calls that are queued or in flight. */
   requestCount = 0;
+  watchCount = 0;
 
   readonly #config: Config;
   readonly #peers: GatewayPeers;
@@ -90,6 +91,14 @@ export class Gateway {
       // This is only the TLS server name indication. grpc-js would pass an IP address, which Node.js 26 refuses.
       "grpc.ssl_target_name_override": isIP(name.host) === 0 ? name.host : "jorvik.invalid",
     });
+  }
+
+  get isSelectable(): boolean {
+    return this.isAvailable && !this.isAvoided && !this.isClosed;
+  }
+
+  get isInUse(): boolean {
+    return this.requestCount + this.watchCount > 0;
   }
 
   get isConnected(): boolean {
@@ -128,6 +137,7 @@ export class Gateway {
     deadline: number,
   ): { result: Promise<MessageShape<O> | Failure>; cancel: () => void } {
     let call: ClientUnaryCall;
+    const sentAt = performance.now();
     this.requestCount++;
     const result = new Promise<MessageShape<O> | Failure>((resolve) => {
       call = this.#client.makeUnaryRequest(
@@ -140,6 +150,7 @@ export class Gateway {
         (error, response) => {
           this.requestCount--;
           this.hasResponded ||= error === null;
+          if (error === null) this.share.recordOutcome("call", performance.now() - sentAt);
           resolve(error === null ? (response as MessageShape<O>) : this.convertStatus(error));
         },
       );
@@ -190,13 +201,13 @@ export class Gateway {
 
   /**
    * Distinguishes an unresponsive gateway from a slow order, which may wait many seconds for a shard.
-   * It sends no health check to a gateway that is idle or responding, unless it is slow.
+   * It sends no health check to a gateway that is idle or responding, unless its share is paused.
    */
   monitorHealth(): void {
     if (this.#healthCheck !== undefined) return;
-    const isSilent = !this.hasResponded && this.requestCount > 0;
+    const isSilent = !this.hasResponded && this.isInUse;
     this.hasResponded = false;
-    if (!this.isAvailable || this.latency.isSlow || isSilent) void this.checkHealth();
+    if (!this.isAvailable || this.share.isPaused || isSilent) void this.checkHealth();
   }
 
   /** Updates `isAvailable`, and returns the ID of the gateway's cluster if it reports one. */

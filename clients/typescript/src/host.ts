@@ -34,7 +34,7 @@ export class Host {
     const isAvailable = this.#listedIps.some((ip) => this.gateways.get(ip)?.isAvailable);
     for (const [ip, gateway] of this.gateways) {
       gateway.isAvoided = !this.#listedIps.includes(ip) && (isAvailable || !gateway.isConnected);
-      if (gateway.isAvoided && gateway.requestCount === 0) {
+      if (gateway.isAvoided && !gateway.isInUse) {
         gateway.close();
         this.gateways.delete(ip);
       }

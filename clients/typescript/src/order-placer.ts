@@ -52,7 +52,7 @@ export class OrderPlacer {
       });
       return;
     }
-    const gateway = this.gateways.selectGateway(order.lastGateway);
+    const gateway = this.gateways.selectGateway(order.lastGateway, "order");
     if (gateway instanceof Failure) {
       order.retry(gateway);
       return;
@@ -71,10 +71,10 @@ export class OrderPlacer {
     this.pending.delete(order);
   }
 
-  maintainStreams(now: number): void {
+  maintainStreams(): void {
     for (const [gateway, sender] of this.#senders) {
       if (gateway.isClosed) this.#senders.delete(gateway);
-      else sender.maintainStreams(now);
+      else sender.maintainStreams();
     }
   }
 }

@@ -51,9 +51,9 @@ export class OrderSender {
     }
   }
 
-  maintainStreams(now: number): void {
+  maintainStreams(): void {
     for (const stream of this.#streams) {
-      stream.removeEndedOrders(now);
+      stream.removeEndedOrders();
       if (stream.isWritable || stream.hasOrders) continue;
       // A paused gateway never ends a stream.
       stream.cancel();

@@ -10,7 +10,7 @@ import {
   PlaceOrdersRequestSchema,
   type PlaceOrdersResponse,
 } from "./generated/jorvik/v1/order_store_pb.js";
-import { stallPauseMs } from "./latency.js";
+import { stallPauseMs } from "./gateway-share.js";
 import { convertOutcome, type OrderOutcome } from "./result.js";
 import { SequenceQueue } from "./sequence-queue.js";
 
@@ -79,6 +79,7 @@ export class OrderStream {
     if (bytes.length <= maxBatchBytes) {
       const now = performance.now();
       this.#stallStartTime ??= now;
+      this.gateway.share.recordOrderSend(now);
       this.gateway.requestCount += orders.length;
       for (const order of orders) {
         order.recordSend(now);
@@ -103,11 +104,9 @@ export class OrderStream {
     this.#call.cancel();
   }
 
-  /** Drops the oldest orders if they have been interrupted, and records the wait of the next one. */
-  removeEndedOrders(now: number): void {
+  /** Drops the oldest orders if they have been interrupted. */
+  removeEndedOrders(): void {
     this.gateway.requestCount -= this.#orders.removePrefix((order) => order.hasEnded).length;
-    const oldest = this.#orders.getOldest();
-    if (oldest !== undefined && this.isWritable) this.gateway.latency.recordWait(now - oldest.sentAt);
   }
 
   #handleResponse({ results, draining }: PlaceOrdersResponse): void {
@@ -131,11 +130,11 @@ export class OrderStream {
     const outcome = Failure.fromResult(result) ?? convertOutcome(result);
     if (outcome instanceof Failure) {
       if (outcome.isRefusal) order.recordRefusal();
-      if (outcome.isRetryable) this.gateway.latency.recordWait(Infinity);
+      if (outcome.isRetryable) this.gateway.share.recordOrderError();
       order.retry(outcome);
       return !outcome.isRetryable;
     }
-    this.gateway.latency.recordOutcome(now - order.sentAt);
+    this.gateway.share.recordOutcome("order", now - order.sentAt);
     order.complete(outcome);
     return true;
   }

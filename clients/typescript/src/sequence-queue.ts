@@ -33,8 +33,4 @@ export class SequenceQueue<Element> {
     this.size -= removed.length;
     return removed;
   }
-
-  getOldest(): Element | undefined {
-    return this.#slots.find((element) => element !== undefined);
-  }
 }

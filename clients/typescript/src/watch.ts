@@ -26,7 +26,7 @@ export async function* watchStream<I extends DescMessage, O extends DescMessage>
     let previous: Gateway | undefined;
     let deadline = 0;
     while (call.interruption === undefined) {
-      const gateway = await call.waitFor(gateways.connectGateway(previous));
+      const gateway = await call.waitFor(gateways.connectGateway(previous, "stream"));
       if (!(gateway instanceof Failure)) previous = gateway;
       const failure = gateway instanceof Failure ? gateway : yield* receiveResponses(call, gateway, method, request);
       if (call.lastFailure === undefined) deadline = performance.now() + pending.timeoutMs;
@@ -49,7 +49,7 @@ async function* receiveResponses<I extends DescMessage, O extends DescMessage>(
   const stream = gateway.openServerStream(method, request);
   const status = new Promise<StatusObject>((resolve) => stream.on("status", resolve));
   const responses: AsyncIterator<MessageShape<O>, undefined> = stream[Symbol.asyncIterator]();
-  gateway.requestCount++;
+  gateway.watchCount++;
   try {
     for (;;) {
       const silenceTimer = setTimeout(() => {
@@ -64,7 +64,7 @@ async function* receiveResponses<I extends DescMessage, O extends DescMessage>(
       yield next.value;
     }
   } finally {
-    gateway.requestCount--;
+    gateway.watchCount--;
     stream.cancel();
   }
 }
