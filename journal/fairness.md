@@ -34,3 +34,30 @@ lanes in the shard would change that. `--max-rate` avoids it for a known caller.
 
 An order that needs two windows, which two different floods keep full, may move between their queues until it times out. We have not tested that.
 Reads, and the memory of calls, have no shares by token.
+
+## A limit on a flood's open orders
+
+The light client's p99 stayed near 450 ms, because a flood keeps 150 ms of commands in every shard.
+
+| Option | Why not, or why |
+|---|---|
+| A short window for every caller that has been refused | One gateway could then protect the callers of another. But a shop that overloads its own cluster would lose throughput for nobody's benefit, and stay limited after a brief overload. |
+| Lanes in the shard | Much of the backlog is in sockets and Raft rounds, before and after any queue that a leader could reorder. Not built. |
+| A rate for the flood | A checkpoint lowers the capacity for a moment, and a rate would build a backlog then. |
+| **A limit on the flood's open orders, which follows the light callers' latency** | Chosen. It refuses before an order is decoded. |
+
+Three conditions keep it from harming a shop's own traffic. The caller has been refused, and sends 1.25 times what it ever got answered in a second.
+Another caller with less than a quarter of its bytes is late. And the flood keeps about a third of its peak, in case something else delays that caller.
+Without the quarter, the last of several equal connections to be refused would have had all others limited (by reasoning, and `TestCallersThatOverloadTogetherAreNotLimited`).
+
+Three servers, a gateway and the generator on four vCPUs of a busy machine. The light client has 2,000 orders/s, and none was refused. One run each, from 3 s after the flood began:
+
+| Build | Carts sent a second | The light client's p50 / p99, ms | Carts answered a second |
+|---|---|---|---|
+| Lanes alone, from 1 s | 9,000 | 178 / 451 | 4,218 |
+| With the limit | 6,500; 9,000; 14,000 | 23 / 115; 18 / 43; 24 / 49 | 2,581; 1,631; 1,580 |
+| The same, but the flood may fall below a third | the same | 18 / 46; 16 / 37; 20 / 41 | 1,718; 1,384; 910 |
+
+- **The flood's first two seconds are unchanged.** Its first refusal takes one, and its queue drains in the next. Limiting earlier would refuse a sale's opening burst.
+- **A gateway protects only its own callers.** A flood through a gateway without light callers still fills the shards.
+- A peak over 250 ms counted bursts of answers, so the limit ended and returned every three seconds. It is now over one second.

@@ -18,9 +18,13 @@ import (
 // maxErrorMessagesSize keeps the reply to a batch below 4 MiB. Its other fields take less than 3 MiB.
 const maxErrorMessagesSize = 1 << 20
 
-// placeOrders places requests for the caller of ctx.
-func (g *Gateway) placeOrders(ctx context.Context, requests []*jorvikv1.PlaceOrderRequest, finish func(int, order.Outcome, error)) {
-	g.orders.PlaceOrders(&order.DecodedPlacements{Requests: requests, Finish: finish}, budget.GetCall(ctx).Caller.TakeQuota(len(requests)))
+// placeOrders places requests for caller, which must record their answers.
+func (g *Gateway) placeOrders(caller *budget.Caller, requests []*jorvikv1.PlaceOrderRequest, finish func(int, order.Outcome, error)) {
+	byteCount := 0
+	for _, request := range requests {
+		byteCount += request.SizeVT()
+	}
+	g.orders.PlaceOrders(&order.DecodedPlacements{Requests: requests, Finish: finish}, caller.TakeQuota(len(requests), byteCount))
 }
 
 func (g *Gateway) recordAnswer(tally *traffic.Tally, request *jorvikv1.PlaceOrderRequest, kind traffic.ResultKind, receivedAt time.Time) {
@@ -32,10 +36,11 @@ func (g *Gateway) recordAnswer(tally *traffic.Tally, request *jorvikv1.PlaceOrde
 // placeAuthorizedOrder is PlaceOrder without the check of the token.
 func (g *Gateway) placeAuthorizedOrder(ctx context.Context, request *jorvikv1.PlaceOrderRequest) (*jorvikv1.PlaceOrderResponse, error) {
 	return runWrite(ctx, g, func(request *jorvikv1.PlaceOrderRequest, done func(*jorvikv1.PlaceOrderResponse, error)) {
-		receivedAt := time.Now()
-		g.placeOrders(ctx, []*jorvikv1.PlaceOrderRequest{request}, func(_ int, outcome order.Outcome, err error) {
+		caller, receivedAt := budget.GetCall(ctx).Caller, time.Now()
+		g.placeOrders(caller, []*jorvikv1.PlaceOrderRequest{request}, func(_ int, outcome order.Outcome, err error) {
 			tally := g.traffic.BeginTally()
 			g.recordAnswer(&tally, request, traffic.ClassifyResult(&outcome, err), receivedAt)
+			caller.RecordAnswers(tally.CountAnswers())
 			if tally.Commit(); err != nil {
 				done(nil, err)
 				return
@@ -78,7 +83,8 @@ func (g *Gateway) placeBatch(ctx context.Context, requests []*jorvikv1.PlaceOrde
 		return
 	}
 	var finishedCount atomic.Int64
-	g.placeOrders(ctx, requests, func(index int, outcome order.Outcome, err error) {
+	caller := budget.GetCall(ctx).Caller
+	g.placeOrders(caller, requests, func(index int, outcome order.Outcome, err error) {
 		if answers[index] = (placementAnswer{outcome, err}); int(finishedCount.Add(1)) < len(requests) {
 			return
 		}
@@ -87,6 +93,7 @@ func (g *Gateway) placeBatch(ctx context.Context, requests []*jorvikv1.PlaceOrde
 			g.recordAnswer(&tally, requests[index], traffic.ClassifyResult(&answers[index].outcome, answers[index].err), receivedAt)
 		}
 		tally.Commit()
+		caller.RecordAnswers(tally.CountAnswers())
 		done(&answers, nil)
 	})
 }

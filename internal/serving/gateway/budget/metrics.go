@@ -16,6 +16,11 @@ var refusedCalls = metrics.Gateway.NewCounter(prometheus.CounterOpts{
 	Help: "Calls and streams refused because the gateway was at its limit of either, or of memory.",
 })
 
+var floodRefusals = metrics.Gateway.NewCounter(prometheus.CounterOpts{
+	Name: "jorvik_gateway_flood_refusals_total",
+	Help: "Orders refused because their caller overloaded the cluster, and delayed the orders of other callers.",
+})
+
 var evictedConnections = metrics.Gateway.NewCounter(prometheus.CounterOpts{
 	Name: "jorvik_gateway_evicted_connections_total",
 	Help: "Connections closed because their clients had stalled while other requests needed their memory.",

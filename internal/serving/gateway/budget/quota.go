@@ -19,43 +19,74 @@ type Caller struct {
 	// authenticator is nil for a connection.
 	authenticator *security.Authenticator
 	token         security.TokenID
+	others        *protectedOrders
 
 	mutex sync.Mutex
 	// attempts is nil until the token has had a maximum rate. It holds one second of that rate.
 	attempts *rate.Limiter
+	flood    floodLimiter
 }
 
 // callerTable has a *Caller for each security.TokenID that has been valid.
-type callerTable struct{ callers sync.Map }
+type callerTable struct {
+	callers   sync.Map
+	protected protectedOrders
+}
 
 func (t *callerTable) getCaller(authenticator *security.Authenticator, token security.TokenID) *Caller {
 	caller, exists := t.callers.Load(token)
 	if !exists {
-		caller, _ = t.callers.LoadOrStore(token, &Caller{authenticator: authenticator, token: token})
+		caller, _ = t.callers.LoadOrStore(token, &Caller{authenticator: authenticator, token: token, others: &t.protected})
 	}
 	return caller.(*Caller)
 }
 
-// TakeQuota charges orderCount attempts to the caller, as far as its maximum rate allows. c may be nil.
-func (c *Caller) TakeQuota(orderCount int) order.Quota {
+var errFlood = status.Error(codes.ResourceExhausted,
+	"this caller sends more orders than the cluster answers, and delays those of other callers; this send changed nothing")
+
+// TakeQuota charges orderCount attempts of byteCount bytes to the caller, as far as its maximum rate and the other callers allow.
+// RecordAnswers must later count each of them. c may be nil.
+func (c *Caller) TakeQuota(orderCount, byteCount int) order.Quota {
 	if c == nil {
 		return order.Quota{}
 	}
-	quota, token := order.Quota{Caller: &c.share}, c.authenticator.GetToken(c.token)
-	if token.MaxRate == 0 {
-		return quota
+	quota, token := order.Quota{Caller: &c.share, ExcessError: errFlood}, c.authenticator.GetToken(c.token)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now, allowedCount := time.Now(), orderCount
+	if token.MaxRate > 0 {
+		allowedCount = c.takeAttempts(now, orderCount, token.MaxRate)
 	}
-	if quota.ExcessCount = orderCount - c.takeAttempts(orderCount, token.MaxRate); quota.ExcessCount > 0 {
+	if allowedCount < orderCount {
 		quota.ExcessError = status.Errorf(codes.ResourceExhausted,
 			"token %q is above its maximum of %d order attempts a second; this send changed nothing", token.Name, token.MaxRate)
+	}
+	admittedCount := c.flood.admitOrders(now, orderCount, allowedCount, byteCount, c.others)
+	if quota.ExcessCount = orderCount - admittedCount; admittedCount < allowedCount {
+		floodRefusals.Add(float64(allowedCount - admittedCount))
 	}
 	return quota
 }
 
-func (c *Caller) takeAttempts(count, maxRate int) (takenCount int) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	now := time.Now()
+// SkipQuota replaces TakeQuota for orders that fail before they could start. c may be nil.
+func (c *Caller) SkipQuota(orderCount int) {
+	if c != nil {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.flood.openCount += orderCount
+	}
+}
+
+// RecordAnswers counts the results of the caller's orders. c may be nil.
+func (c *Caller) RecordAnswers(counts AnswerCounts) {
+	if c != nil {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.flood.recordAnswers(counts, c.others)
+	}
+}
+
+func (c *Caller) takeAttempts(now time.Time, count, maxRate int) (takenCount int) {
 	if c.attempts == nil || c.attempts.Burst() != maxRate {
 		c.attempts = rate.NewLimiter(rate.Limit(maxRate), maxRate)
 	}

@@ -234,10 +234,11 @@ func (s *orderStream) startBatch(batch *orderBatch, data []byte, extent batchExt
 
 func (s *orderStream) placeBatch(batch *orderBatch) {
 	if err := s.admitBatch(); err != nil {
+		s.caller.SkipQuota(len(batch.spans))
 		order.FailPlacements(batch, err)
 		return
 	}
-	s.orders.PlaceOrders(batch, s.caller.TakeQuota(len(batch.spans)))
+	s.orders.PlaceOrders(batch, s.caller.TakeQuota(len(batch.spans), len(batch.text)))
 }
 
 // reserveBatch waits while the client is behind in reading, or while memory is short and
@@ -333,6 +334,7 @@ func (s *orderStream) recordResults(queue *resultQueue) {
 		}
 	}
 	tally.Commit()
+	s.caller.RecordAnswers(tally.CountAnswers())
 }
 
 func (s *orderStream) getGatherTime() time.Duration {
