@@ -200,6 +200,10 @@ func (a *agent) buildReport() NodeReport {
 	host := a.server.host
 	report := NodeReport{IsReady: a.isRecovered.Load() && !a.isDraining.Load() && host.CheckReadiness() == nil, Retired: host.ListRetiredShards()}
 	report.HasDiskFault = host.HasDiskFault()
+	// A retired store gives way to a snapshot, and its size is not known.
+	if getUsableBytes := a.server.config.GetUsableBytes; getUsableBytes != nil && len(report.Retired) == 0 {
+		report.UsableBytes = getUsableBytes()
+	}
 	report.SilentPeers = host.ListSilentPeers()
 	report.Seeds = a.server.client.config.Seeds
 	report.Health = a.server.buildHealthReport()

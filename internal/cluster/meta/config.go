@@ -42,6 +42,8 @@ type Config struct {
 	BatchRetention time.Duration
 	// MaxBatchRecordBytes is the size of the batch records at which the oracle refuses coordinators.
 	MaxBatchRecordBytes int
+	// GetUsableBytes, unless nil, returns this node's placement.Node.UsableBytes. It must not block.
+	GetUsableBytes func() *int64
 	// CloseFastAttempts runs S25 over every order shard. If it is nil, no record is dropped.
 	CloseFastAttempts func(upTo keyspace.Timestamp, done func(error))
 }

@@ -161,6 +161,8 @@ type NodeReport struct {
 	// Retired lists the shards of which the node keeps a corrupt replica's files.
 	Retired      []keyspace.ShardID `json:",omitzero"`
 	HasDiskFault bool               `json:",omitzero"`
+	// UsableBytes is placement.Node.UsableBytes.
+	UsableBytes *int64 `json:",omitzero"`
 	// SilentPeers is the result of replica.Host.ListSilentPeers.
 	SilentPeers []keyspace.Address `json:",omitzero"`
 }

@@ -38,7 +38,9 @@ type nodeState struct {
 	Node
 	replicas, leaders load
 	learnerCount      int
-	peers             map[*nodeState]bool
+	// incomingBytes is the size of the shards of its lagging and its planned learners.
+	incomingBytes int64
+	peers         map[*nodeState]bool
 	// isBusy reports unfinished work, during which the node's load is uncertain.
 	isBusy         bool
 	isOracleLeader bool
@@ -160,7 +162,9 @@ func (p *planner) addShard(shard Shard, nodesByAddress map[keyspace.Address]*nod
 			state.lost = append(state.lost, m)
 		case r.IsLearner:
 			state.learners = append(state.learners, m)
-			m.node.learnerCount++
+			if m.node.learnerCount++; m.isLagging {
+				m.node.incomingBytes += shard.SizeBytes
+			}
 			isMoving = isMoving || m.node.Health >= Live
 		default:
 			state.voters, state.voterNodes = append(state.voters, m), append(state.voterNodes, &m.node.Node)
@@ -198,6 +202,7 @@ func (p *planner) addStep(shard *shardState, kind replica.ChangeKind, nodeID key
 func (p *planner) addLearner(shard *shardState, target *nodeState) *Step {
 	target.isBusy = true
 	target.learnerCount++
+	target.incomingBytes += shard.SizeBytes
 	if shard.ID != keyspace.MetaShardID {
 		target.replicas.add(shard)
 	}
@@ -215,7 +220,7 @@ func countInZone(members []member, zone string) int {
 }
 
 // chooseTarget returns the best node to join members, among the eligible nodes
-// without a replica of shard, or nil. Preferring nodes that already share shards
+// with room for shard and without a replica of it, or nil. Preferring nodes that already share shards
 // with the members keeps the number of Raft peers and of copysets small.
 func (p *planner) chooseTarget(shard *shardState, members []member, isEligible func(*nodeState) bool) *nodeState {
 	countPeers := func(node *nodeState) (count int) {
@@ -228,7 +233,7 @@ func (p *planner) chooseTarget(shard *shardState, members []member, isEligible f
 	}
 	var best *nodeState
 	for _, node := range p.nodes {
-		if !isEligible(node) || shard.hasMemberOn(node) {
+		if !isEligible(node) || shard.hasMemberOn(node) || shard.ID != keyspace.MetaShardID && !node.hasRoom(shard.SizeBytes) {
 			continue
 		}
 		if best == nil || cmp.Or(

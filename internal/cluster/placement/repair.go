@@ -76,7 +76,7 @@ func (s *shardState) chooseRepairLeader(spare *nodeState) (successor member, isN
 func (p *planner) planLearners(shard *shardState, canReplace bool) (mustWait bool) {
 	for _, learner := range shard.learners {
 		switch hasFailed := learner.node.Health == Dead || slices.Contains(shard.Stalled, learner.ID); {
-		case learner.node.IsDecommissioning || hasFailed && canReplace:
+		case learner.node.IsDecommissioning || hasFailed && canReplace || shard.blocksOwnSnapshot(learner):
 			p.addStep(shard, replica.Remove, learner.NodeID, learner.Address)
 			return true
 		case learner.node.Health >= Live && !learner.isLagging:

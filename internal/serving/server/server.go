@@ -126,6 +126,8 @@ func Run(ctx context.Context, config Config) error {
 		GroupedTable:  schema.TableShopper,
 	})
 
+	var diskSpace diskSpaceMonitor
+	config.Meta.GetUsableBytes = diskSpace.usableBytes.Load
 	running, err := node.Open(node.Config{
 		FastLayout: rules.FastLayout, SummarizeRows: consistency.SummarizeRows, AbandonRate: config.AbandonRate, Backups: &continuous.Settings{CoreCount: goruntime.GOMAXPROCS(0)},
 		GetExpiry: schema.GetExpiry, GetResidency: schema.GetResidency, ResidentBudget: residentBudget,
@@ -147,6 +149,7 @@ func Run(ctx context.Context, config Config) error {
 		return errors.Join(err, engine.Close())
 	}
 	opened.Store(running)
+	go diskSpace.watchDirectory(serving, directory.FS, config.DataDirectory)
 	go directory.WatchFiles(serving, time.Tick(directoryCheckInterval))
 	config.Logger.Info("serving", "address", network.LocalAddress(), "http_address", config.HTTPListener.Addr().String(),
 		"data_directory", config.DataDirectory, "node_id", fmt.Sprintf("%016x", uint64(running.ID())), "cluster_id", running.GetClusterID().String())
