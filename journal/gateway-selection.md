@@ -31,8 +31,17 @@ half of the time in bursts of 30 ms. One run each, as p50 / p99 in ms. The secon
 | Four, each with one gateway | 89 / 823 | 144 / 831 | 954 |
 | Two, each with all gateways | 47 / 116 | 80 / 172 | 145 |
 
+On separate machines, 48 servers and six gateways took 150,000 attempts/s for 60 s from four workers, in one run. Orders took 28 / 95 ms, and the three workers that reported had a p99 of 82 to 102.
+
+| A gateway's stolen cores, of 8 | 0.8 | 1.9 | 2.5 | 2.6 | 4.0 | 4.5 |
+|---|---|---|---|---|---|---|
+| Its orders a second | 109,438 | 28,261 | 9,652 | 727 | 577 | 320 |
+| Their p99, ms | 75 | 71 | 105 | 159 | 186 | 240 |
+
 ## What failed
 
+- In that run the median gateway, with 727 orders a second, still made 3,800 writes a second to the servers, against the fastest's 6,500. We take those for the refreshes
+  that a few stale reads caused. A slow gateway now gets only orders; that gain is not measured.
 - With halving alone, a paused gateway of two still got 3% of an even split in the second after its first 100 ms. A silent gateway now has no share at once.
 - Calls are no measure beside orders. A fresh read takes five times as long as an order, so the others' late fraction would hide a slow gateway.
 

@@ -12,6 +12,8 @@ const shrinkIntervalMs = 1000;
 const rotationIntervalMs = 10_000;
 /** Each standby gets `minShare` of the requests as probes, and all of them at most this fraction. */
 const maxProbeFraction = 1 / 64;
+/** A gateway below this share gets only the kind of request that shows its recovery. */
+const minUnmeasuredShare = 1 / 8;
 /** Unary calls are measured only after this time without orders, because their latency depends on their kind. */
 const orderTimeoutMs = 1000;
 
@@ -47,6 +49,7 @@ export class Balancer<Gateway extends BalancedGateway> {
     for (let offset = 0, start = drawIndex(this.#active.length); offset < this.#active.length; offset++) {
       const candidate = this.#active[(start + offset) % this.#active.length];
       if (candidate === undefined || !isUsable(candidate) || !candidate.share.drawCandidacy()) continue;
+      if (kind !== this.#measuredKind && candidate.share.value < minUnmeasuredShare) continue;
       if (selected !== undefined) return candidate.requestCount < selected.requestCount ? candidate : selected;
       selected = candidate;
     }

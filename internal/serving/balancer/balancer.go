@@ -22,6 +22,9 @@ const (
 	rotationInterval = 10 * time.Second
 	// Each standby gets minShare of the requests as probes, and all of them at most maxProbeFraction.
 	maxProbeFraction = 1.0 / 64
+	// A gateway below minUnmeasuredShare gets only the kind of request that shows its recovery. A few stale reads
+	// would wait for its cold cache, and make it refresh thousands of items.
+	minUnmeasuredShare = 1.0 / 8
 	// Unary calls are measured only after orderTimeout without orders, because their latency depends on their kind.
 	orderTimeout = time.Second
 )
@@ -119,12 +122,13 @@ func (b *Balancer[G]) Select(now time.Time, kind RequestKind, excluded G) (selec
 	}
 	for offset, start := 0, rand.Int32(); offset < len(current.active); offset++ {
 		candidate := current.active[(int(start)+offset)%len(current.active)]
-		if !isUsable(candidate) || !candidate.GetMeter().drawCandidacy() {
+		meter := candidate.GetMeter()
+		if kind != current.measuredKind && meter.getShare() < minUnmeasuredShare || !meter.drawCandidacy() || !isUsable(candidate) {
 			continue
 		}
 		if !exists {
 			selected, exists = candidate, true
-		} else if candidate.GetMeter().RequestCount.Load() < selected.GetMeter().RequestCount.Load() {
+		} else if meter.RequestCount.Load() < selected.GetMeter().RequestCount.Load() {
 			return candidate, true
 		} else {
 			break

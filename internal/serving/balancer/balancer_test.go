@@ -195,3 +195,23 @@ func TestManyClientsStayWithinEachGatewaysCapacity(t *testing.T) {
 		require.Less(t, p99, 2*healthy, "second %d", second)
 	}
 }
+
+func TestOnlyOrdersProbeASlowGateway(t *testing.T) {
+	m := newClusterModel(1, 2)
+	m.machines[0].capacity = 0.002
+	m.run(5 * time.Second)
+	for m.clients[0].List()[0].meter.IsPaused() || m.clients[0].List()[0].meter.RequestCount.Load() > 0 {
+		m.machines[0].capacity = 100
+		m.run(comparisonInterval)
+	}
+	var counts [2]int
+	for _, kind := range []RequestKind{KindOrder, KindCall} {
+		for range 100_000 {
+			if gateway, _ := m.clients[0].Select(m.now, kind, nil); gateway.machine == m.machines[0] {
+				counts[kind]++
+			}
+		}
+	}
+	require.Positive(t, counts[KindOrder])
+	require.Zero(t, counts[KindCall])
+}
