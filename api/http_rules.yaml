@@ -22,6 +22,12 @@ http:
     - selector: jorvik.v1.OrderService.RefundOrder
       post: /v1/orders:refund
       body: "*"
+    - selector: jorvik.v1.OrderService.ReleaseOrder
+      post: /v1/orders:release
+      body: "*"
+    - selector: jorvik.v1.OrderService.ExtendHold
+      post: /v1/orders:extendHold
+      body: "*"
     - selector: jorvik.v1.OrderService.BatchCaptureOrders
       post: /v1/orders:batchCapture
       body: "*"
@@ -43,6 +49,8 @@ http:
       get: /v1/holds
     - selector: jorvik.v1.OrderService.ListLedgerEntries
       get: /v1/ledger
+    - selector: jorvik.v1.OrderService.GetSaleSummary
+      get: /v1/sales/{sale_id}/summary
     - selector: jorvik.v1.CatalogService.CreateItems
       post: /v1/items
       body: "*"

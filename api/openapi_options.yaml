@@ -29,6 +29,10 @@ openapiOptions:
       option: {jsonSchema: {required: [request_id, item_id, delta]}}
     - message: jorvik.v1.RefundOrderRequest
       option: {jsonSchema: {required: [request_id, order_id]}}
+    - message: jorvik.v1.ReleaseOrderRequest
+      option: {jsonSchema: {required: [request_id, order_id]}}
+    - message: jorvik.v1.ExtendHoldRequest
+      option: {jsonSchema: {required: [order_id, expires_at]}}
     - message: jorvik.v1.SetAvailabilityRequest
       option: {jsonSchema: {required: [request_id, item_ids]}}
     - message: jorvik.v1.AdjustBalanceRequest

@@ -42,6 +42,8 @@ func TestEveryWriteIsUnknownAfterALostSendAndARefusal(t *testing.T) {
 		jorvikv1.OrderService_CaptureOrder_FullMethodName:       func(c *client.Client) error { return getError(c.CaptureOrder(ctx, "o")) },
 		jorvikv1.OrderService_CancelOrder_FullMethodName:        func(c *client.Client) error { return getError(c.CancelOrder(ctx, "o")) },
 		jorvikv1.OrderService_RefundOrder_FullMethodName:        func(c *client.Client) error { return getError(c.RefundOrder(ctx, new(jorvikv1.RefundOrderRequest))) },
+		jorvikv1.OrderService_ReleaseOrder_FullMethodName:       func(c *client.Client) error { return getError(c.ReleaseOrder(ctx, new(jorvikv1.ReleaseOrderRequest))) },
+		jorvikv1.OrderService_ExtendHold_FullMethodName:         func(c *client.Client) error { return getError(c.ExtendHold(ctx, "o", time.Now())) },
 		jorvikv1.OrderService_BatchCaptureOrders_FullMethodName: func(c *client.Client) error { return getError(c.BatchCaptureOrders(ctx, []string{"o"})) },
 		jorvikv1.OrderService_BatchCancelOrders_FullMethodName:  func(c *client.Client) error { return getError(c.BatchCancelOrders(ctx, []string{"o"})) },
 		jorvikv1.CatalogService_CreateItems_FullMethodName:      func(c *client.Client) error { return getError(c.CreateItems(ctx, nil)) },

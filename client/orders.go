@@ -3,6 +3,9 @@ package client
 import (
 	"context"
 	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 )
@@ -72,6 +75,19 @@ func (c *Client) cancelAlone(ctx context.Context, orderID string) (*jorvikv1.Can
 // the current order. codes.NotFound and codes.FailedPrecondition are final for that request ID.
 func (c *Client) RefundOrder(ctx context.Context, request *jorvikv1.RefundOrderRequest) (*jorvikv1.RefundOrderResponse, error) {
 	return c.orderService.RefundOrder(ctx, request, writeCall{})
+}
+
+// ReleaseOrder is RefundOrder for a held order. A later capture, cancellation or expiry covers the rest.
+func (c *Client) ReleaseOrder(ctx context.Context, request *jorvikv1.ReleaseOrderRequest) (*jorvikv1.ReleaseOrderResponse, error) {
+	return c.orderService.ReleaseOrder(ctx, request, writeCall{})
+}
+
+// ExtendHold moves a held order's ExpiresAt to expiresAt, unless it is as late already, and returns the order.
+// One that is not held, has no timeout or is past its ExpiresAt gives codes.FailedPrecondition.
+func (c *Client) ExtendHold(ctx context.Context, orderID string, expiresAt time.Time) (*jorvikv1.Order, error) {
+	request := &jorvikv1.ExtendHoldRequest{OrderId: orderID, ExpiresAt: timestamppb.New(expiresAt)}
+	response, err := c.orderService.ExtendHold(ctx, request, writeCall{})
+	return response.GetOrder(), err
 }
 
 // ReadSnapshot reads up to 10,000 keys at one snapshot, and omits those that do not exist.

@@ -59,9 +59,10 @@ func wrapUnlessSettled(method string, err error) error {
 }
 
 // settlesEarlierSends reports whether an answer of method proves that no earlier send can take effect.
-// A capture records nothing for an order that has not committed, so a delayed send may yet find it.
+// A capture or an extension records nothing for an order that has not committed, so a delayed send may yet find it.
 func settlesEarlierSends(method string, code codes.Code) bool {
-	return isFinalAnswer(code) && (code != codes.NotFound || method != jorvikv1.OrderService_CaptureOrder_FullMethodName)
+	return isFinalAnswer(code) && (code != codes.NotFound ||
+		method != jorvikv1.OrderService_CaptureOrder_FullMethodName && method != jorvikv1.OrderService_ExtendHold_FullMethodName)
 }
 
 // mayTakeEffect reports whether a send that failed with code has an unknown effect.

@@ -15,4 +15,6 @@
 //
 // A third checks one stock counter with exact timestamps: two fast placements, two restocks, and a reduction
 // that may leave a shortfall (S41). It checks that no placement oversells, and that each rejection's reason is true.
+//
+// A fourth checks one held order under a capture, a cancellation, an extension, a release and its expirer (S42).
 package commitmodel

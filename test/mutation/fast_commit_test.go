@@ -58,6 +58,9 @@ var fastCommitRules = []weakenedRule{
 	{"S16 a restock is fast", onlyPlacementsTest, []edit{{"orders/write/adjust.go", "Handler: a}", "Handler: a, MayCommitFast: true}"}}},
 	{"S16 a cancellation is fast", onlyPlacementsTest, []edit{{"orders/write/transition.go", "t.call.target == schema.StateCaptured && !", "!"}}},
 	{"S16 a late capture is fast", onlyPlacementsTest, []edit{{"orders/write/transition.go", "StateCaptured && !t.hasSubmittedLate", "StateCaptured"}}},
+	{"S16 a release is fast", onlyPlacementsTest, []edit{{"orders/write/return.go", "{{Mutations: mutations,", "{{Mutations: mutations, MayCommitFast: true,"}}},
+	{"S42 a late capture ignores an extension", "internal/orders/write/TestCaptureThatMissedAnEarlierDeadlineTriesAgain",
+		[]edit{{"orders/write/transition.go", " && rules.IsDue(record, t.snapshotTS)", ""}}},
 	{"S16 an expiry is fast", "internal/orders/expiry/TestExpiryDoesNotCommitFast", []edit{{"orders/expiry/queue.go", "txn.Transaction{\n", "txn.Transaction{MayCommitFast: true,\n"}}},
 
 	{"S17 batch_ts precedes the order", arrivalTest, []edit{{"kv/txn/fast_commit.go", "closed.timestamp = batchTS", "closed.timestamp = w.takePrefetched()"}}},

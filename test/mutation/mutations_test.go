@@ -148,6 +148,16 @@ var mutations = []mutation{
 	{"expiry without a condition", []edit{
 		{"orders/expiry/queue.go", "})\n\t\t\tcontinue", "}); transactions[len(transactions)-1].Mutations[0].Kind = kv.Put; continue"},
 	}},
+	{"S42 an extension has no deadline", []edit{{"orders/write/extension.go", "CommitDeadline: deadline", "CommitDeadline: 0 * deadline"}}},
+	{"S42 a capture gives up after a change", []edit{
+		{"orders/write/transition.go", "pathTransitionRetried.Record()", "return rules.NewFinalStateError(order)"},
+	}},
+	{"S42 a change does not compare the record", []edit{{"orders/rules/return.go", "Kind: kv.CompareAndPut", "Kind: kv.Put"}}},
+	{"S42 a cancellation returns released units", []edit{{"orders/rules/transition.go", "order.GetUnreleasedQuantity(line)", "line.Quantity"}}},
+	{"S42 a refund ignores the releases", []edit{{"orders/rules/return.go", "> order.GetUnreleasedAmount()-", "> order.Amount-"}}},
+	{"S42 expiry follows only placements", []edit{
+		{"orders/expiry/scan.go", "case !isHeld:", "case isHeld && schema.GetPlacementTS(row) != row.CommitTS:\ncase !isHeld:"},
+	}},
 	{"expiry cursor passes queued orders", []edit{
 		{"orders/expiry/scan.go", "min(cursor, slot.minExpiry-1)", "min(cursor, slot.dueAt+expiryRetryDelay)"},
 		{"orders/expiry/scan.go", "expiryCursorInterval = 5 * time.Second", "expiryCursorInterval = 0"},

@@ -19,6 +19,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/orders/expiry"
 	"github.com/jorvik-market/jorvik/internal/orders/order"
 	"github.com/jorvik-market/jorvik/internal/orders/rules"
+	"github.com/jorvik-market/jorvik/internal/orders/sales"
 	"github.com/jorvik-market/jorvik/internal/orders/schema"
 	"github.com/jorvik-market/jorvik/internal/replication/registry"
 	"github.com/jorvik-market/jorvik/internal/replication/replica"
@@ -184,7 +185,7 @@ func (c *cluster) startServerWith(s *server, prepare func()) {
 	prepare()
 	opened, err := node.Open(node.Config{
 		FastLayout: rules.FastLayout, AbandonRate: c.scenario.abandonRate, Backups: c.scenario.backups,
-		GetExpiry: schema.GetExpiry, GetResidency: schema.GetResidency, SummarizeRows: consistency.SummarizeRows,
+		Grouping: sales.Grouping, GetExpiry: schema.GetExpiry, GetResidency: schema.GetResidency, SummarizeRows: consistency.SummarizeRows,
 		NewExpirer: func(coordinator *txn.Coordinator, metadata *meta.Client) node.Expirer {
 			return expiry.NewExpirer(process, process.Logger(), coordinator, metadata, c.scenario.maxScanRows)
 		},

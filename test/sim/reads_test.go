@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -95,6 +96,18 @@ func (w *workload) listRows() {
 		})
 	}
 }
+
+func getSaleSummary(service *order.Service, request *jorvikv1.GetSaleSummaryRequest, done func(*jorvikv1.GetSaleSummaryResponse, error)) {
+	service.GetSaleSummary(context.Background(), request, done)
+}
+
+func (w *workload) summarizeSale() {
+	request := &jorvikv1.GetSaleSummaryRequest{SaleId: drawElement(w.Random(), "sale", w.getCurrentSaleID()), SnapshotTs: w.drawSnapshotTS()}
+	sendRead(w, getSaleSummary, request)
+}
+
+// getCurrentSaleID changes during a run, so that a sale begins after others' orders are stored.
+func (w *workload) getCurrentSaleID() string { return formatID("sale", len(w.orders)/40) }
 
 type snapshotResponse interface {
 	proto.Message

@@ -61,6 +61,9 @@ func TestRestoredHoldsExpireOnlyAfterTheResumption(t *testing.T) {
 			w.RunFor(overdueAt)
 			callUntilFinal(t, w, (*order.Service).Restore, &jorvikv1.RestoreRequest{SnapshotTs: backup.SnapshotTs, Rows: backup.Rows, Finish: true})
 			callUntilFinal(t, w, (*order.Service).PlaceOrder, newTimedOrder("new", time.Second))
+			for index := 0; index < restoredHoldCount; index += 3 {
+				callUntilFinal(t, w, (*order.Service).ReleaseOrder, newRestoredRelease(index)) // The hold stays a restored one.
+			}
 			w.RunFor(15 * time.Second) // The shards record their expiry cursors.
 			require.Equal(t, jorvikv1.OrderState_ORDER_STATE_EXPIRED, w.readOrder("new").State)
 			w.cluster.restartAfterPowerLoss()
@@ -83,6 +86,10 @@ func TestRestoredHoldsExpireOnlyAfterTheResumption(t *testing.T) {
 	}
 }
 
+func newRestoredRelease(index int) *jorvikv1.ReleaseOrderRequest {
+	return &jorvikv1.ReleaseOrderRequest{RequestId: formatID("release", index), OrderId: formatID("restored", index), Amount: 1}
+}
+
 // raceCapturesWithResumption captures one restored order before the resumption, and most others around it.
 func raceCapturesWithResumption(t *testing.T, w *workload) (resumptionTS uint64, captureErrors map[int]error) {
 	const span = 200 * time.Millisecond
@@ -93,6 +100,9 @@ func raceCapturesWithResumption(t *testing.T, w *workload) (resumptionTS uint64,
 		request := &jorvikv1.CaptureOrderRequest{OrderId: formatID("restored", index)}
 		w.After(w.DrawDuration(0, 2*span), func() {
 			sendUntilFinal(w, (*order.Service).CaptureOrder, request, func(_ *jorvikv1.CaptureOrderResponse, err error) { captureErrors[index] = err })
+			if index%3 == 1 {
+				sendOnce(w, (*order.Service).ReleaseOrder, newRestoredRelease(index))
+			}
 		})
 	}
 	crashedServer, crashedGateway := drawElement(w.Random(), w.cluster.servers...), drawElement(w.Random(), w.cluster.gateways...)

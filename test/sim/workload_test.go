@@ -8,6 +8,7 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/base/coverage"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/orders/order"
 	"github.com/jorvik-market/jorvik/test/sim/history"
 )
@@ -57,12 +58,15 @@ func newWorkload(c *cluster) *workload {
 		{1, w.captureOrder},
 		{2, w.cancelOrder},
 		{1, w.refundOrder},
+		{1, w.releaseOrder},
+		{1, w.extendHold},
 		{2, w.adjustStock},
 		{1, w.adjustBalance},
 		{1, w.setAvailability},
 		{1, w.createRows},
 		{4, w.readSnapshot},
 		{1, w.listRows},
+		{1, w.summarizeSale},
 		{1, w.listChanges},
 	}), w.placeNewOrder, w.placeNewOrder, w.placeNewOrder, w.readSnapshot)
 	return w
@@ -147,7 +151,7 @@ func (w *workload) drawContents(orderID string) *jorvikv1.PlaceOrderRequest {
 		OrderId:   orderID,
 		ShopperId: w.drawShopperID(),
 		Amount:    w.Random().Int64N(20),
-		SaleId:    drawElement(w.Random(), "", "sale"),
+		SaleId:    drawElement(w.Random(), "", "sale", w.getCurrentSaleID()),
 	}
 	request.IsFree = request.Amount == 0
 	if w.scenario.maxHoldTimeout > 0 && w.DrawBool(0.6) {
@@ -250,6 +254,7 @@ func (w *workload) recordOutcome(request *jorvikv1.PlaceOrderRequest, outcome *j
 		pathOrderCommitted.Record()
 		w.timestamps = append(w.timestamps, outcome.CommitTs)
 		w.closeNearExpiry(request)
+		w.changeNearExpiry(request, keyspace.Timestamp(outcome.CommitTs))
 		if w.DrawBool(w.scenario.readAfterCommitRate) {
 			w.readEffects(request)
 		}

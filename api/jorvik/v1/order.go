@@ -1,5 +1,7 @@
 package jorvikv1
 
+import "cmp"
+
 // IsReleased reports whether an order in this state has returned its stock, funds and purchase allowance.
 func (x OrderState) IsReleased() bool {
 	return x == OrderState_ORDER_STATE_CANCELLED || x == OrderState_ORDER_STATE_EXPIRED
@@ -10,12 +12,29 @@ func (x *Order) ComputeHoldTimeoutMs() uint32 {
 	if x.GetExpiresAt() == nil {
 		return 0
 	}
-	return uint32(x.ExpiresAt.AsTime().Sub(x.PlacedAt.AsTime()).Milliseconds())
+	return uint32(cmp.Or(x.OriginalExpiresAt, x.ExpiresAt).AsTime().Sub(x.PlacedAt.AsTime()).Milliseconds())
 }
 
 // GetChangeTS returns the timestamp of the order's placement or latest change.
 func (x *Order) GetChangeTS() uint64 {
-	return max(x.GetCommitTs(), x.GetStateCommitTs(), x.GetRefundCommitTs())
+	return max(x.GetCommitTs(), x.GetStateCommitTs(), x.GetRefundCommitTs(), x.GetReleaseCommitTs(), x.GetExtensionCommitTs())
+}
+
+// GetUnreleasedAmount returns the amount of the order's hold, which a capture, cancellation or expiry covers.
+func (x *Order) GetUnreleasedAmount() int64 { return x.Amount - x.ReleasedAmount }
+
+// GetUnreleasedQuantity is GetUnreleasedAmount for the units of one of the order's lines.
+func (x *Order) GetUnreleasedQuantity(line *OrderLine) int64 {
+	return line.Quantity - GetReturnedQuantity(x.ReleasedLines, line.ItemId)
+}
+
+// ReturnRequest is a RefundOrderRequest or a ReleaseOrderRequest. Both return a part of an order.
+type ReturnRequest interface {
+	GetRequestId() string
+	GetOrderId() string
+	GetAmount() int64
+	GetReturnedLines() []*ReturnedLine
+	GetReason() string
 }
 
 // GetReturnedQuantity returns the quantity of itemID in lines, or 0.

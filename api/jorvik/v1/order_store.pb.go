@@ -1045,25 +1045,30 @@ func (x *GetOutcomeResponse) GetState() OrderState {
 }
 
 type Order struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	OrderId        string                 `protobuf:"bytes,1,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
-	ShopperId      string                 `protobuf:"bytes,2,opt,name=shopper_id,json=shopperId,proto3" json:"shopper_id,omitempty"`
-	Lines          []*OrderLine           `protobuf:"bytes,3,rep,name=lines,proto3" json:"lines,omitempty"`
-	CouponCode     string                 `protobuf:"bytes,4,opt,name=coupon_code,json=couponCode,proto3" json:"coupon_code,omitempty"`
-	Amount         int64                  `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`
-	CommitTs       uint64                 `protobuf:"varint,6,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"` // Of the placement.
-	State          OrderState             `protobuf:"varint,7,opt,name=state,proto3,enum=jorvik.v1.OrderState" json:"state,omitempty"`
-	StateCommitTs  uint64                 `protobuf:"varint,8,opt,name=state_commit_ts,json=stateCommitTs,proto3" json:"state_commit_ts,omitempty"` // Of the capture, cancellation or expiry, if any.
-	SaleId         string                 `protobuf:"bytes,9,opt,name=sale_id,json=saleId,proto3" json:"sale_id,omitempty"`
-	PlacedAt       *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=placed_at,json=placedAt,proto3" json:"placed_at,omitempty"`                      // The physical part of commit_ts.
-	ExpiresAt      *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`                   // placed_at plus hold_timeout_ms, if that is not 0.
-	RefundedAmount int64                  `protobuf:"varint,12,opt,name=refunded_amount,json=refundedAmount,proto3" json:"refunded_amount,omitempty"`   // The sum over all refunds.
-	ReturnedLines  []*ReturnedLine        `protobuf:"bytes,13,rep,name=returned_lines,json=returnedLines,proto3" json:"returned_lines,omitempty"`       // The sums over all refunds, in the order of lines.
-	RefundCommitTs uint64                 `protobuf:"varint,14,opt,name=refund_commit_ts,json=refundCommitTs,proto3" json:"refund_commit_ts,omitempty"` // Of the latest refund, if any.
-	IsCapturedLate bool                   `protobuf:"varint,15,opt,name=is_captured_late,json=isCapturedLate,proto3" json:"is_captured_late,omitempty"` // A restored hold that was captured after expires_at, before ResumeExpiry.
-	Metadata       map[string]string      `protobuf:"bytes,16,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	OrderId           string                 `protobuf:"bytes,1,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
+	ShopperId         string                 `protobuf:"bytes,2,opt,name=shopper_id,json=shopperId,proto3" json:"shopper_id,omitempty"`
+	Lines             []*OrderLine           `protobuf:"bytes,3,rep,name=lines,proto3" json:"lines,omitempty"`
+	CouponCode        string                 `protobuf:"bytes,4,opt,name=coupon_code,json=couponCode,proto3" json:"coupon_code,omitempty"`
+	Amount            int64                  `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`
+	CommitTs          uint64                 `protobuf:"varint,6,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"` // Of the placement.
+	State             OrderState             `protobuf:"varint,7,opt,name=state,proto3,enum=jorvik.v1.OrderState" json:"state,omitempty"`
+	StateCommitTs     uint64                 `protobuf:"varint,8,opt,name=state_commit_ts,json=stateCommitTs,proto3" json:"state_commit_ts,omitempty"` // Of the capture, cancellation or expiry, if any.
+	SaleId            string                 `protobuf:"bytes,9,opt,name=sale_id,json=saleId,proto3" json:"sale_id,omitempty"`
+	PlacedAt          *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=placed_at,json=placedAt,proto3" json:"placed_at,omitempty"`                      // The physical part of commit_ts.
+	ExpiresAt         *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`                   // placed_at plus hold_timeout_ms if that is not 0, or as extended.
+	RefundedAmount    int64                  `protobuf:"varint,12,opt,name=refunded_amount,json=refundedAmount,proto3" json:"refunded_amount,omitempty"`   // The sum over all refunds.
+	ReturnedLines     []*ReturnedLine        `protobuf:"bytes,13,rep,name=returned_lines,json=returnedLines,proto3" json:"returned_lines,omitempty"`       // The sums over all refunds, in the order of lines.
+	RefundCommitTs    uint64                 `protobuf:"varint,14,opt,name=refund_commit_ts,json=refundCommitTs,proto3" json:"refund_commit_ts,omitempty"` // Of the latest refund, if any.
+	IsCapturedLate    bool                   `protobuf:"varint,15,opt,name=is_captured_late,json=isCapturedLate,proto3" json:"is_captured_late,omitempty"` // A restored hold that was captured after expires_at, before ResumeExpiry.
+	Metadata          map[string]string      `protobuf:"bytes,16,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	ReleasedAmount    int64                  `protobuf:"varint,17,opt,name=released_amount,json=releasedAmount,proto3" json:"released_amount,omitempty"`            // The sum over all releases. amount and lines stay as placed.
+	ReleasedLines     []*ReturnedLine        `protobuf:"bytes,18,rep,name=released_lines,json=releasedLines,proto3" json:"released_lines,omitempty"`                // The sums over all releases, in the order of lines.
+	ReleaseCommitTs   uint64                 `protobuf:"varint,19,opt,name=release_commit_ts,json=releaseCommitTs,proto3" json:"release_commit_ts,omitempty"`       // Of the latest release, if any.
+	ExtensionCommitTs uint64                 `protobuf:"varint,20,opt,name=extension_commit_ts,json=extensionCommitTs,proto3" json:"extension_commit_ts,omitempty"` // Of the latest extension, if any.
+	OriginalExpiresAt *timestamppb.Timestamp `protobuf:"bytes,21,opt,name=original_expires_at,json=originalExpiresAt,proto3" json:"original_expires_at,omitempty"`  // After an extension, placed_at plus hold_timeout_ms.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Order) Reset() {
@@ -1204,6 +1209,41 @@ func (x *Order) GetIsCapturedLate() bool {
 func (x *Order) GetMetadata() map[string]string {
 	if x != nil {
 		return x.Metadata
+	}
+	return nil
+}
+
+func (x *Order) GetReleasedAmount() int64 {
+	if x != nil {
+		return x.ReleasedAmount
+	}
+	return 0
+}
+
+func (x *Order) GetReleasedLines() []*ReturnedLine {
+	if x != nil {
+		return x.ReleasedLines
+	}
+	return nil
+}
+
+func (x *Order) GetReleaseCommitTs() uint64 {
+	if x != nil {
+		return x.ReleaseCommitTs
+	}
+	return 0
+}
+
+func (x *Order) GetExtensionCommitTs() uint64 {
+	if x != nil {
+		return x.ExtensionCommitTs
+	}
+	return 0
+}
+
+func (x *Order) GetOriginalExpiresAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.OriginalExpiresAt
 	}
 	return nil
 }
@@ -1538,7 +1578,7 @@ type Hold struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ShopperId     string                 `protobuf:"bytes,1,opt,name=shopper_id,json=shopperId,proto3" json:"shopper_id,omitempty"`
 	OrderId       string                 `protobuf:"bytes,2,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
-	Amount        int64                  `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	Amount        int64                  `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"` // The order's amount, less its released_amount.
 	State         OrderState             `protobuf:"varint,4,opt,name=state,proto3,enum=jorvik.v1.OrderState" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1862,6 +1902,230 @@ func (x *RefundOrderResponse) GetCommitTs() uint64 {
 	return 0
 }
 
+type ReleaseOrderRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"` // Apart from the request IDs of adjustments and refunds.
+	OrderId       string                 `protobuf:"bytes,2,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
+	Amount        int64                  `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`                                   // Returns from the hold to the balance.
+	ReturnedLines []*ReturnedLine        `protobuf:"bytes,4,rep,name=returned_lines,json=returnedLines,proto3" json:"returned_lines,omitempty"` // Return to stock and to the purchase allowance.
+	Reason        string                 `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`                                    // As in RefundOrderRequest.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseOrderRequest) Reset() {
+	*x = ReleaseOrderRequest{}
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseOrderRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseOrderRequest) ProtoMessage() {}
+
+func (x *ReleaseOrderRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseOrderRequest.ProtoReflect.Descriptor instead.
+func (*ReleaseOrderRequest) Descriptor() ([]byte, []int) {
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *ReleaseOrderRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *ReleaseOrderRequest) GetOrderId() string {
+	if x != nil {
+		return x.OrderId
+	}
+	return ""
+}
+
+func (x *ReleaseOrderRequest) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *ReleaseOrderRequest) GetReturnedLines() []*ReturnedLine {
+	if x != nil {
+		return x.ReturnedLines
+	}
+	return nil
+}
+
+func (x *ReleaseOrderRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+type ReleaseOrderResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Order         *Order                 `protobuf:"bytes,1,opt,name=order,proto3" json:"order,omitempty"`                        // The current order, which may include later changes.
+	CommitTs      uint64                 `protobuf:"varint,2,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"` // Of this release.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseOrderResponse) Reset() {
+	*x = ReleaseOrderResponse{}
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseOrderResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseOrderResponse) ProtoMessage() {}
+
+func (x *ReleaseOrderResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseOrderResponse.ProtoReflect.Descriptor instead.
+func (*ReleaseOrderResponse) Descriptor() ([]byte, []int) {
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *ReleaseOrderResponse) GetOrder() *Order {
+	if x != nil {
+		return x.Order
+	}
+	return nil
+}
+
+func (x *ReleaseOrderResponse) GetCommitTs() uint64 {
+	if x != nil {
+		return x.CommitTs
+	}
+	return 0
+}
+
+type ExtendHoldRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	OrderId       string                 `protobuf:"bytes,1,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
+	ExpiresAt     *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"` // Required. At most 49 days after the order's placed_at.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExtendHoldRequest) Reset() {
+	*x = ExtendHoldRequest{}
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExtendHoldRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExtendHoldRequest) ProtoMessage() {}
+
+func (x *ExtendHoldRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExtendHoldRequest.ProtoReflect.Descriptor instead.
+func (*ExtendHoldRequest) Descriptor() ([]byte, []int) {
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *ExtendHoldRequest) GetOrderId() string {
+	if x != nil {
+		return x.OrderId
+	}
+	return ""
+}
+
+func (x *ExtendHoldRequest) GetExpiresAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ExpiresAt
+	}
+	return nil
+}
+
+type ExtendHoldResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Order         *Order                 `protobuf:"bytes,1,opt,name=order,proto3" json:"order,omitempty"` // Its expires_at is at least that of the request.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExtendHoldResponse) Reset() {
+	*x = ExtendHoldResponse{}
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExtendHoldResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExtendHoldResponse) ProtoMessage() {}
+
+func (x *ExtendHoldResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExtendHoldResponse.ProtoReflect.Descriptor instead.
+func (*ExtendHoldResponse) Descriptor() ([]byte, []int) {
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *ExtendHoldResponse) GetOrder() *Order {
+	if x != nil {
+		return x.Order
+	}
+	return nil
+}
+
 type CancelOrderResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Order         *Order                 `protobuf:"bytes,1,opt,name=order,proto3" json:"order,omitempty"` // Set if the order had committed.
@@ -1872,7 +2136,7 @@ type CancelOrderResponse struct {
 
 func (x *CancelOrderResponse) Reset() {
 	*x = CancelOrderResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[25]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +2148,7 @@ func (x *CancelOrderResponse) String() string {
 func (*CancelOrderResponse) ProtoMessage() {}
 
 func (x *CancelOrderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[25]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +2161,7 @@ func (x *CancelOrderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelOrderResponse.ProtoReflect.Descriptor instead.
 func (*CancelOrderResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{25}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CancelOrderResponse) GetOrder() *Order {
@@ -1925,7 +2189,7 @@ type BatchCaptureOrdersRequest struct {
 
 func (x *BatchCaptureOrdersRequest) Reset() {
 	*x = BatchCaptureOrdersRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[26]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1937,7 +2201,7 @@ func (x *BatchCaptureOrdersRequest) String() string {
 func (*BatchCaptureOrdersRequest) ProtoMessage() {}
 
 func (x *BatchCaptureOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[26]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1950,7 +2214,7 @@ func (x *BatchCaptureOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchCaptureOrdersRequest.ProtoReflect.Descriptor instead.
 func (*BatchCaptureOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{26}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *BatchCaptureOrdersRequest) GetOrderIds() []string {
@@ -1976,7 +2240,7 @@ type BatchCaptureOrdersResponse struct {
 
 func (x *BatchCaptureOrdersResponse) Reset() {
 	*x = BatchCaptureOrdersResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[27]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2252,7 @@ func (x *BatchCaptureOrdersResponse) String() string {
 func (*BatchCaptureOrdersResponse) ProtoMessage() {}
 
 func (x *BatchCaptureOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[27]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2265,7 @@ func (x *BatchCaptureOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchCaptureOrdersResponse.ProtoReflect.Descriptor instead.
 func (*BatchCaptureOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{27}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *BatchCaptureOrdersResponse) GetResults() []*BatchResult {
@@ -2021,7 +2285,7 @@ type BatchCancelOrdersRequest struct {
 
 func (x *BatchCancelOrdersRequest) Reset() {
 	*x = BatchCancelOrdersRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[28]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2033,7 +2297,7 @@ func (x *BatchCancelOrdersRequest) String() string {
 func (*BatchCancelOrdersRequest) ProtoMessage() {}
 
 func (x *BatchCancelOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[28]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2046,7 +2310,7 @@ func (x *BatchCancelOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchCancelOrdersRequest.ProtoReflect.Descriptor instead.
 func (*BatchCancelOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{28}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *BatchCancelOrdersRequest) GetOrderIds() []string {
@@ -2072,7 +2336,7 @@ type BatchCancelOrdersResponse struct {
 
 func (x *BatchCancelOrdersResponse) Reset() {
 	*x = BatchCancelOrdersResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[29]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2084,7 +2348,7 @@ func (x *BatchCancelOrdersResponse) String() string {
 func (*BatchCancelOrdersResponse) ProtoMessage() {}
 
 func (x *BatchCancelOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[29]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2097,7 +2361,7 @@ func (x *BatchCancelOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchCancelOrdersResponse.ProtoReflect.Descriptor instead.
 func (*BatchCancelOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{29}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *BatchCancelOrdersResponse) GetResults() []*BatchResult {
@@ -2121,7 +2385,7 @@ type BatchResult struct {
 
 func (x *BatchResult) Reset() {
 	*x = BatchResult{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[30]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2133,7 +2397,7 @@ func (x *BatchResult) String() string {
 func (*BatchResult) ProtoMessage() {}
 
 func (x *BatchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[30]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2146,7 +2410,7 @@ func (x *BatchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResult.ProtoReflect.Descriptor instead.
 func (*BatchResult) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{30}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *BatchResult) GetOrderId() string {
@@ -2208,7 +2472,7 @@ type ReadSnapshotRequest struct {
 
 func (x *ReadSnapshotRequest) Reset() {
 	*x = ReadSnapshotRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[31]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +2484,7 @@ func (x *ReadSnapshotRequest) String() string {
 func (*ReadSnapshotRequest) ProtoMessage() {}
 
 func (x *ReadSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[31]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2233,7 +2497,7 @@ func (x *ReadSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*ReadSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{31}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReadSnapshotRequest) GetSnapshotTs() uint64 {
@@ -2293,7 +2557,7 @@ type ReadSnapshotResponse struct {
 
 func (x *ReadSnapshotResponse) Reset() {
 	*x = ReadSnapshotResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[32]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2305,7 +2569,7 @@ func (x *ReadSnapshotResponse) String() string {
 func (*ReadSnapshotResponse) ProtoMessage() {}
 
 func (x *ReadSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[32]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2318,7 +2582,7 @@ func (x *ReadSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*ReadSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{32}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReadSnapshotResponse) GetSnapshotTs() uint64 {
@@ -2373,7 +2637,7 @@ type GetOrderRequest struct {
 
 func (x *GetOrderRequest) Reset() {
 	*x = GetOrderRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[33]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2385,7 +2649,7 @@ func (x *GetOrderRequest) String() string {
 func (*GetOrderRequest) ProtoMessage() {}
 
 func (x *GetOrderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[33]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2398,7 +2662,7 @@ func (x *GetOrderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderRequest.ProtoReflect.Descriptor instead.
 func (*GetOrderRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{33}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetOrderRequest) GetOrderId() string {
@@ -2425,7 +2689,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[34]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2437,7 +2701,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[34]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2450,7 +2714,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{34}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetAccountRequest) GetShopperId() string {
@@ -2479,7 +2743,7 @@ type GetItemRequest struct {
 
 func (x *GetItemRequest) Reset() {
 	*x = GetItemRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[35]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2491,7 +2755,7 @@ func (x *GetItemRequest) String() string {
 func (*GetItemRequest) ProtoMessage() {}
 
 func (x *GetItemRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[35]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2504,7 +2768,7 @@ func (x *GetItemRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetItemRequest.ProtoReflect.Descriptor instead.
 func (*GetItemRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{35}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetItemRequest) GetItemId() string {
@@ -2542,7 +2806,7 @@ type BatchGetItemsRequest struct {
 
 func (x *BatchGetItemsRequest) Reset() {
 	*x = BatchGetItemsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[36]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2554,7 +2818,7 @@ func (x *BatchGetItemsRequest) String() string {
 func (*BatchGetItemsRequest) ProtoMessage() {}
 
 func (x *BatchGetItemsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[36]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2567,7 +2831,7 @@ func (x *BatchGetItemsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchGetItemsRequest.ProtoReflect.Descriptor instead.
 func (*BatchGetItemsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{36}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *BatchGetItemsRequest) GetItemIds() []string {
@@ -2601,7 +2865,7 @@ type BatchGetItemsResponse struct {
 
 func (x *BatchGetItemsResponse) Reset() {
 	*x = BatchGetItemsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[37]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2613,7 +2877,7 @@ func (x *BatchGetItemsResponse) String() string {
 func (*BatchGetItemsResponse) ProtoMessage() {}
 
 func (x *BatchGetItemsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[37]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2626,7 +2890,7 @@ func (x *BatchGetItemsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchGetItemsResponse.ProtoReflect.Descriptor instead.
 func (*BatchGetItemsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{37}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *BatchGetItemsResponse) GetItems() []*Item {
@@ -2652,7 +2916,7 @@ type WatchItemsRequest struct {
 
 func (x *WatchItemsRequest) Reset() {
 	*x = WatchItemsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[38]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2664,7 +2928,7 @@ func (x *WatchItemsRequest) String() string {
 func (*WatchItemsRequest) ProtoMessage() {}
 
 func (x *WatchItemsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[38]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2677,7 +2941,7 @@ func (x *WatchItemsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchItemsRequest.ProtoReflect.Descriptor instead.
 func (*WatchItemsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{38}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *WatchItemsRequest) GetItemIds() []string {
@@ -2697,7 +2961,7 @@ type WatchItemsResponse struct {
 
 func (x *WatchItemsResponse) Reset() {
 	*x = WatchItemsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[39]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2709,7 +2973,7 @@ func (x *WatchItemsResponse) String() string {
 func (*WatchItemsResponse) ProtoMessage() {}
 
 func (x *WatchItemsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[39]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2722,7 +2986,7 @@ func (x *WatchItemsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchItemsResponse.ProtoReflect.Descriptor instead.
 func (*WatchItemsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{39}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *WatchItemsResponse) GetItems() []*Item {
@@ -2766,7 +3030,7 @@ type ListOrdersRequest struct {
 
 func (x *ListOrdersRequest) Reset() {
 	*x = ListOrdersRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[40]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2778,7 +3042,7 @@ func (x *ListOrdersRequest) String() string {
 func (*ListOrdersRequest) ProtoMessage() {}
 
 func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[40]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2791,7 +3055,7 @@ func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersRequest.ProtoReflect.Descriptor instead.
 func (*ListOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{40}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListOrdersRequest) GetSnapshotTs() uint64 {
@@ -2889,7 +3153,7 @@ type ListOrdersResponse struct {
 
 func (x *ListOrdersResponse) Reset() {
 	*x = ListOrdersResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[41]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2901,7 +3165,7 @@ func (x *ListOrdersResponse) String() string {
 func (*ListOrdersResponse) ProtoMessage() {}
 
 func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[41]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2914,7 +3178,7 @@ func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
 func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{41}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListOrdersResponse) GetSnapshotTs() uint64 {
@@ -2958,7 +3222,7 @@ type WatchOrdersRequest struct {
 
 func (x *WatchOrdersRequest) Reset() {
 	*x = WatchOrdersRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[42]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2970,7 +3234,7 @@ func (x *WatchOrdersRequest) String() string {
 func (*WatchOrdersRequest) ProtoMessage() {}
 
 func (x *WatchOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[42]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2983,7 +3247,7 @@ func (x *WatchOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOrdersRequest.ProtoReflect.Descriptor instead.
 func (*WatchOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{42}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *WatchOrdersRequest) GetAfterTs() uint64 {
@@ -3032,7 +3296,7 @@ type WatchOrdersResponse struct {
 
 func (x *WatchOrdersResponse) Reset() {
 	*x = WatchOrdersResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[43]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3044,7 +3308,7 @@ func (x *WatchOrdersResponse) String() string {
 func (*WatchOrdersResponse) ProtoMessage() {}
 
 func (x *WatchOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[43]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3057,7 +3321,7 @@ func (x *WatchOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOrdersResponse.ProtoReflect.Descriptor instead.
 func (*WatchOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{43}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *WatchOrdersResponse) GetOrders() []*Order {
@@ -3094,7 +3358,7 @@ type ListHoldsRequest struct {
 
 func (x *ListHoldsRequest) Reset() {
 	*x = ListHoldsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[44]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3106,7 +3370,7 @@ func (x *ListHoldsRequest) String() string {
 func (*ListHoldsRequest) ProtoMessage() {}
 
 func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[44]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3119,7 +3383,7 @@ func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{44}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListHoldsRequest) GetSnapshotTs() uint64 {
@@ -3168,7 +3432,7 @@ type ListHoldsResponse struct {
 
 func (x *ListHoldsResponse) Reset() {
 	*x = ListHoldsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[45]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3180,7 +3444,7 @@ func (x *ListHoldsResponse) String() string {
 func (*ListHoldsResponse) ProtoMessage() {}
 
 func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[45]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3193,7 +3457,7 @@ func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsResponse.ProtoReflect.Descriptor instead.
 func (*ListHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{45}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListHoldsResponse) GetSnapshotTs() uint64 {
@@ -3217,6 +3481,277 @@ func (x *ListHoldsResponse) GetNextPageToken() string {
 	return ""
 }
 
+type GetSaleSummaryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SaleId        string                 `protobuf:"bytes,1,opt,name=sale_id,json=saleId,proto3" json:"sale_id,omitempty"`
+	SnapshotTs    uint64                 `protobuf:"varint,2,opt,name=snapshot_ts,json=snapshotTs,proto3" json:"snapshot_ts,omitempty"` // As in ListOrdersRequest.
+	PageToken     string                 `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetSaleSummaryRequest) Reset() {
+	*x = GetSaleSummaryRequest{}
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSaleSummaryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSaleSummaryRequest) ProtoMessage() {}
+
+func (x *GetSaleSummaryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSaleSummaryRequest.ProtoReflect.Descriptor instead.
+func (*GetSaleSummaryRequest) Descriptor() ([]byte, []int) {
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *GetSaleSummaryRequest) GetSaleId() string {
+	if x != nil {
+		return x.SaleId
+	}
+	return ""
+}
+
+func (x *GetSaleSummaryRequest) GetSnapshotTs() uint64 {
+	if x != nil {
+		return x.SnapshotTs
+	}
+	return 0
+}
+
+func (x *GetSaleSummaryRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+type GetSaleSummaryResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SnapshotTs    uint64                 `protobuf:"varint,1,opt,name=snapshot_ts,json=snapshotTs,proto3" json:"snapshot_ts,omitempty"`
+	Totals        *SaleFigures           `protobuf:"bytes,2,opt,name=totals,proto3" json:"totals,omitempty"`                                      // Of the whole sale, on every page.
+	Items         []*SaleFigures         `protobuf:"bytes,3,rep,name=items,proto3" json:"items,omitempty"`                                        // Sorted by item_id.
+	NextPageToken string                 `protobuf:"bytes,4,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"` // Empty unless further items follow, beyond 50,000 or 3 MiB.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetSaleSummaryResponse) Reset() {
+	*x = GetSaleSummaryResponse{}
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSaleSummaryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSaleSummaryResponse) ProtoMessage() {}
+
+func (x *GetSaleSummaryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSaleSummaryResponse.ProtoReflect.Descriptor instead.
+func (*GetSaleSummaryResponse) Descriptor() ([]byte, []int) {
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *GetSaleSummaryResponse) GetSnapshotTs() uint64 {
+	if x != nil {
+		return x.SnapshotTs
+	}
+	return 0
+}
+
+func (x *GetSaleSummaryResponse) GetTotals() *SaleFigures {
+	if x != nil {
+		return x.Totals
+	}
+	return nil
+}
+
+func (x *GetSaleSummaryResponse) GetItems() []*SaleFigures {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+func (x *GetSaleSummaryResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+// What the orders of a sale were placed with is held, captured, cancelled, expired or released. What is refunded
+// also stays captured. An item's amounts are those of its lines as placed, where they have one. A release or
+// a refund names no item for its amount, so that counts only in the totals.
+type SaleFigures struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	ItemId          string                 `protobuf:"bytes,1,opt,name=item_id,json=itemId,proto3" json:"item_id,omitempty"` // Empty in the totals.
+	HeldUnits       int64                  `protobuf:"varint,2,opt,name=held_units,json=heldUnits,proto3" json:"held_units,omitempty"`
+	HeldAmount      int64                  `protobuf:"varint,3,opt,name=held_amount,json=heldAmount,proto3" json:"held_amount,omitempty"`
+	CapturedUnits   int64                  `protobuf:"varint,4,opt,name=captured_units,json=capturedUnits,proto3" json:"captured_units,omitempty"`
+	CapturedAmount  int64                  `protobuf:"varint,5,opt,name=captured_amount,json=capturedAmount,proto3" json:"captured_amount,omitempty"`
+	CancelledUnits  int64                  `protobuf:"varint,6,opt,name=cancelled_units,json=cancelledUnits,proto3" json:"cancelled_units,omitempty"`
+	CancelledAmount int64                  `protobuf:"varint,7,opt,name=cancelled_amount,json=cancelledAmount,proto3" json:"cancelled_amount,omitempty"`
+	ExpiredUnits    int64                  `protobuf:"varint,8,opt,name=expired_units,json=expiredUnits,proto3" json:"expired_units,omitempty"`
+	ExpiredAmount   int64                  `protobuf:"varint,9,opt,name=expired_amount,json=expiredAmount,proto3" json:"expired_amount,omitempty"`
+	ReleasedUnits   int64                  `protobuf:"varint,10,opt,name=released_units,json=releasedUnits,proto3" json:"released_units,omitempty"`
+	ReleasedAmount  int64                  `protobuf:"varint,11,opt,name=released_amount,json=releasedAmount,proto3" json:"released_amount,omitempty"`
+	RefundedUnits   int64                  `protobuf:"varint,12,opt,name=refunded_units,json=refundedUnits,proto3" json:"refunded_units,omitempty"`
+	RefundedAmount  int64                  `protobuf:"varint,13,opt,name=refunded_amount,json=refundedAmount,proto3" json:"refunded_amount,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *SaleFigures) Reset() {
+	*x = SaleFigures{}
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SaleFigures) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SaleFigures) ProtoMessage() {}
+
+func (x *SaleFigures) ProtoReflect() protoreflect.Message {
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SaleFigures.ProtoReflect.Descriptor instead.
+func (*SaleFigures) Descriptor() ([]byte, []int) {
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *SaleFigures) GetItemId() string {
+	if x != nil {
+		return x.ItemId
+	}
+	return ""
+}
+
+func (x *SaleFigures) GetHeldUnits() int64 {
+	if x != nil {
+		return x.HeldUnits
+	}
+	return 0
+}
+
+func (x *SaleFigures) GetHeldAmount() int64 {
+	if x != nil {
+		return x.HeldAmount
+	}
+	return 0
+}
+
+func (x *SaleFigures) GetCapturedUnits() int64 {
+	if x != nil {
+		return x.CapturedUnits
+	}
+	return 0
+}
+
+func (x *SaleFigures) GetCapturedAmount() int64 {
+	if x != nil {
+		return x.CapturedAmount
+	}
+	return 0
+}
+
+func (x *SaleFigures) GetCancelledUnits() int64 {
+	if x != nil {
+		return x.CancelledUnits
+	}
+	return 0
+}
+
+func (x *SaleFigures) GetCancelledAmount() int64 {
+	if x != nil {
+		return x.CancelledAmount
+	}
+	return 0
+}
+
+func (x *SaleFigures) GetExpiredUnits() int64 {
+	if x != nil {
+		return x.ExpiredUnits
+	}
+	return 0
+}
+
+func (x *SaleFigures) GetExpiredAmount() int64 {
+	if x != nil {
+		return x.ExpiredAmount
+	}
+	return 0
+}
+
+func (x *SaleFigures) GetReleasedUnits() int64 {
+	if x != nil {
+		return x.ReleasedUnits
+	}
+	return 0
+}
+
+func (x *SaleFigures) GetReleasedAmount() int64 {
+	if x != nil {
+		return x.ReleasedAmount
+	}
+	return 0
+}
+
+func (x *SaleFigures) GetRefundedUnits() int64 {
+	if x != nil {
+		return x.RefundedUnits
+	}
+	return 0
+}
+
+func (x *SaleFigures) GetRefundedAmount() int64 {
+	if x != nil {
+		return x.RefundedAmount
+	}
+	return 0
+}
+
 type ListItemsRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	SnapshotTs     uint64                 `protobuf:"varint,1,opt,name=snapshot_ts,json=snapshotTs,proto3" json:"snapshot_ts,omitempty"`
@@ -3230,7 +3765,7 @@ type ListItemsRequest struct {
 
 func (x *ListItemsRequest) Reset() {
 	*x = ListItemsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[46]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3242,7 +3777,7 @@ func (x *ListItemsRequest) String() string {
 func (*ListItemsRequest) ProtoMessage() {}
 
 func (x *ListItemsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[46]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3255,7 +3790,7 @@ func (x *ListItemsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListItemsRequest.ProtoReflect.Descriptor instead.
 func (*ListItemsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{46}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListItemsRequest) GetSnapshotTs() uint64 {
@@ -3304,7 +3839,7 @@ type ListItemsResponse struct {
 
 func (x *ListItemsResponse) Reset() {
 	*x = ListItemsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[47]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3316,7 +3851,7 @@ func (x *ListItemsResponse) String() string {
 func (*ListItemsResponse) ProtoMessage() {}
 
 func (x *ListItemsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[47]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3329,7 +3864,7 @@ func (x *ListItemsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListItemsResponse.ProtoReflect.Descriptor instead.
 func (*ListItemsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{47}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ListItemsResponse) GetSnapshotTs() uint64 {
@@ -3366,7 +3901,7 @@ type ListAccountsRequest struct {
 
 func (x *ListAccountsRequest) Reset() {
 	*x = ListAccountsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[48]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3378,7 +3913,7 @@ func (x *ListAccountsRequest) String() string {
 func (*ListAccountsRequest) ProtoMessage() {}
 
 func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[48]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3391,7 +3926,7 @@ func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{48}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ListAccountsRequest) GetSnapshotTs() uint64 {
@@ -3440,7 +3975,7 @@ type ListAccountsResponse struct {
 
 func (x *ListAccountsResponse) Reset() {
 	*x = ListAccountsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[49]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3452,7 +3987,7 @@ func (x *ListAccountsResponse) String() string {
 func (*ListAccountsResponse) ProtoMessage() {}
 
 func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[49]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3465,7 +4000,7 @@ func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{49}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ListAccountsResponse) GetSnapshotTs() uint64 {
@@ -3502,7 +4037,7 @@ type ListCouponsRequest struct {
 
 func (x *ListCouponsRequest) Reset() {
 	*x = ListCouponsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[50]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3514,7 +4049,7 @@ func (x *ListCouponsRequest) String() string {
 func (*ListCouponsRequest) ProtoMessage() {}
 
 func (x *ListCouponsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[50]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3527,7 +4062,7 @@ func (x *ListCouponsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCouponsRequest.ProtoReflect.Descriptor instead.
 func (*ListCouponsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{50}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ListCouponsRequest) GetSnapshotTs() uint64 {
@@ -3576,7 +4111,7 @@ type ListCouponsResponse struct {
 
 func (x *ListCouponsResponse) Reset() {
 	*x = ListCouponsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[51]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3588,7 +4123,7 @@ func (x *ListCouponsResponse) String() string {
 func (*ListCouponsResponse) ProtoMessage() {}
 
 func (x *ListCouponsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[51]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3601,7 +4136,7 @@ func (x *ListCouponsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCouponsResponse.ProtoReflect.Descriptor instead.
 func (*ListCouponsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{51}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ListCouponsResponse) GetSnapshotTs() uint64 {
@@ -3634,7 +4169,7 @@ type CreateItemsRequest struct {
 
 func (x *CreateItemsRequest) Reset() {
 	*x = CreateItemsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[52]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3646,7 +4181,7 @@ func (x *CreateItemsRequest) String() string {
 func (*CreateItemsRequest) ProtoMessage() {}
 
 func (x *CreateItemsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[52]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3659,7 +4194,7 @@ func (x *CreateItemsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateItemsRequest.ProtoReflect.Descriptor instead.
 func (*CreateItemsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{52}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *CreateItemsRequest) GetItems() []*Item {
@@ -3678,7 +4213,7 @@ type CreateItemsResponse struct {
 
 func (x *CreateItemsResponse) Reset() {
 	*x = CreateItemsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[53]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3690,7 +4225,7 @@ func (x *CreateItemsResponse) String() string {
 func (*CreateItemsResponse) ProtoMessage() {}
 
 func (x *CreateItemsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[53]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3703,7 +4238,7 @@ func (x *CreateItemsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateItemsResponse.ProtoReflect.Descriptor instead.
 func (*CreateItemsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{53}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *CreateItemsResponse) GetExistingItemIds() []string {
@@ -3722,7 +4257,7 @@ type CreateAccountsRequest struct {
 
 func (x *CreateAccountsRequest) Reset() {
 	*x = CreateAccountsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[54]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3734,7 +4269,7 @@ func (x *CreateAccountsRequest) String() string {
 func (*CreateAccountsRequest) ProtoMessage() {}
 
 func (x *CreateAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[54]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3747,7 +4282,7 @@ func (x *CreateAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateAccountsRequest.ProtoReflect.Descriptor instead.
 func (*CreateAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{54}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *CreateAccountsRequest) GetAccounts() []*Account {
@@ -3766,7 +4301,7 @@ type CreateAccountsResponse struct {
 
 func (x *CreateAccountsResponse) Reset() {
 	*x = CreateAccountsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[55]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3778,7 +4313,7 @@ func (x *CreateAccountsResponse) String() string {
 func (*CreateAccountsResponse) ProtoMessage() {}
 
 func (x *CreateAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[55]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3791,7 +4326,7 @@ func (x *CreateAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateAccountsResponse.ProtoReflect.Descriptor instead.
 func (*CreateAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{55}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *CreateAccountsResponse) GetExistingShopperIds() []string {
@@ -3810,7 +4345,7 @@ type CreateCouponsRequest struct {
 
 func (x *CreateCouponsRequest) Reset() {
 	*x = CreateCouponsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[56]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3822,7 +4357,7 @@ func (x *CreateCouponsRequest) String() string {
 func (*CreateCouponsRequest) ProtoMessage() {}
 
 func (x *CreateCouponsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[56]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3835,7 +4370,7 @@ func (x *CreateCouponsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateCouponsRequest.ProtoReflect.Descriptor instead.
 func (*CreateCouponsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{56}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *CreateCouponsRequest) GetCouponCodes() []string {
@@ -3854,7 +4389,7 @@ type CreateCouponsResponse struct {
 
 func (x *CreateCouponsResponse) Reset() {
 	*x = CreateCouponsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[57]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3866,7 +4401,7 @@ func (x *CreateCouponsResponse) String() string {
 func (*CreateCouponsResponse) ProtoMessage() {}
 
 func (x *CreateCouponsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[57]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3879,7 +4414,7 @@ func (x *CreateCouponsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateCouponsResponse.ProtoReflect.Descriptor instead.
 func (*CreateCouponsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{57}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *CreateCouponsResponse) GetExistingCouponCodes() []string {
@@ -3898,7 +4433,7 @@ type RevokeCouponsRequest struct {
 
 func (x *RevokeCouponsRequest) Reset() {
 	*x = RevokeCouponsRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[58]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3910,7 +4445,7 @@ func (x *RevokeCouponsRequest) String() string {
 func (*RevokeCouponsRequest) ProtoMessage() {}
 
 func (x *RevokeCouponsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[58]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3923,7 +4458,7 @@ func (x *RevokeCouponsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeCouponsRequest.ProtoReflect.Descriptor instead.
 func (*RevokeCouponsRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{58}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *RevokeCouponsRequest) GetCouponCodes() []string {
@@ -3944,7 +4479,7 @@ type RevokeCouponsResponse struct {
 
 func (x *RevokeCouponsResponse) Reset() {
 	*x = RevokeCouponsResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[59]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3956,7 +4491,7 @@ func (x *RevokeCouponsResponse) String() string {
 func (*RevokeCouponsResponse) ProtoMessage() {}
 
 func (x *RevokeCouponsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[59]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3969,7 +4504,7 @@ func (x *RevokeCouponsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeCouponsResponse.ProtoReflect.Descriptor instead.
 func (*RevokeCouponsResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{59}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *RevokeCouponsResponse) GetAlreadyRedeemed() []string {
@@ -3998,7 +4533,7 @@ type SetAccountsBlockedRequest struct {
 
 func (x *SetAccountsBlockedRequest) Reset() {
 	*x = SetAccountsBlockedRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[60]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4010,7 +4545,7 @@ func (x *SetAccountsBlockedRequest) String() string {
 func (*SetAccountsBlockedRequest) ProtoMessage() {}
 
 func (x *SetAccountsBlockedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[60]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4023,7 +4558,7 @@ func (x *SetAccountsBlockedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAccountsBlockedRequest.ProtoReflect.Descriptor instead.
 func (*SetAccountsBlockedRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{60}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *SetAccountsBlockedRequest) GetRequestId() string {
@@ -4063,7 +4598,7 @@ type SetAccountsBlockedResponse struct {
 
 func (x *SetAccountsBlockedResponse) Reset() {
 	*x = SetAccountsBlockedResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[61]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4075,7 +4610,7 @@ func (x *SetAccountsBlockedResponse) String() string {
 func (*SetAccountsBlockedResponse) ProtoMessage() {}
 
 func (x *SetAccountsBlockedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[61]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4088,7 +4623,7 @@ func (x *SetAccountsBlockedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAccountsBlockedResponse.ProtoReflect.Descriptor instead.
 func (*SetAccountsBlockedResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{61}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *SetAccountsBlockedResponse) GetCommitTs() uint64 {
@@ -4112,7 +4647,7 @@ type AdjustStockRequest struct {
 
 func (x *AdjustStockRequest) Reset() {
 	*x = AdjustStockRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[62]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4124,7 +4659,7 @@ func (x *AdjustStockRequest) String() string {
 func (*AdjustStockRequest) ProtoMessage() {}
 
 func (x *AdjustStockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[62]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4137,7 +4672,7 @@ func (x *AdjustStockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustStockRequest.ProtoReflect.Descriptor instead.
 func (*AdjustStockRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{62}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *AdjustStockRequest) GetRequestId() string {
@@ -4184,7 +4719,7 @@ type AdjustStockResponse struct {
 
 func (x *AdjustStockResponse) Reset() {
 	*x = AdjustStockResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[63]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4196,7 +4731,7 @@ func (x *AdjustStockResponse) String() string {
 func (*AdjustStockResponse) ProtoMessage() {}
 
 func (x *AdjustStockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[63]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4209,7 +4744,7 @@ func (x *AdjustStockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustStockResponse.ProtoReflect.Descriptor instead.
 func (*AdjustStockResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{63}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *AdjustStockResponse) GetCommitTs() uint64 {
@@ -4236,7 +4771,7 @@ type SetAvailabilityRequest struct {
 
 func (x *SetAvailabilityRequest) Reset() {
 	*x = SetAvailabilityRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[64]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4248,7 +4783,7 @@ func (x *SetAvailabilityRequest) String() string {
 func (*SetAvailabilityRequest) ProtoMessage() {}
 
 func (x *SetAvailabilityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[64]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4261,7 +4796,7 @@ func (x *SetAvailabilityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAvailabilityRequest.ProtoReflect.Descriptor instead.
 func (*SetAvailabilityRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{64}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *SetAvailabilityRequest) GetRequestId() string {
@@ -4329,7 +4864,7 @@ type SetAvailabilityResponse struct {
 
 func (x *SetAvailabilityResponse) Reset() {
 	*x = SetAvailabilityResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[65]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4341,7 +4876,7 @@ func (x *SetAvailabilityResponse) String() string {
 func (*SetAvailabilityResponse) ProtoMessage() {}
 
 func (x *SetAvailabilityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[65]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4354,7 +4889,7 @@ func (x *SetAvailabilityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAvailabilityResponse.ProtoReflect.Descriptor instead.
 func (*SetAvailabilityResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{65}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *SetAvailabilityResponse) GetCommitTs() uint64 {
@@ -4376,7 +4911,7 @@ type AdjustBalanceRequest struct {
 
 func (x *AdjustBalanceRequest) Reset() {
 	*x = AdjustBalanceRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[66]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4388,7 +4923,7 @@ func (x *AdjustBalanceRequest) String() string {
 func (*AdjustBalanceRequest) ProtoMessage() {}
 
 func (x *AdjustBalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[66]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4401,7 +4936,7 @@ func (x *AdjustBalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustBalanceRequest.ProtoReflect.Descriptor instead.
 func (*AdjustBalanceRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{66}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *AdjustBalanceRequest) GetRequestId() string {
@@ -4441,7 +4976,7 @@ type AdjustBalanceResponse struct {
 
 func (x *AdjustBalanceResponse) Reset() {
 	*x = AdjustBalanceResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[67]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4453,7 +4988,7 @@ func (x *AdjustBalanceResponse) String() string {
 func (*AdjustBalanceResponse) ProtoMessage() {}
 
 func (x *AdjustBalanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[67]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4466,7 +5001,7 @@ func (x *AdjustBalanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustBalanceResponse.ProtoReflect.Descriptor instead.
 func (*AdjustBalanceResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{67}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *AdjustBalanceResponse) GetCommitTs() uint64 {
@@ -4504,7 +5039,7 @@ type LedgerEntry struct {
 
 func (x *LedgerEntry) Reset() {
 	*x = LedgerEntry{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[68]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4516,7 +5051,7 @@ func (x *LedgerEntry) String() string {
 func (*LedgerEntry) ProtoMessage() {}
 
 func (x *LedgerEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[68]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4529,7 +5064,7 @@ func (x *LedgerEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerEntry.ProtoReflect.Descriptor instead.
 func (*LedgerEntry) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{68}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *LedgerEntry) GetCommitTs() uint64 {
@@ -4677,7 +5212,7 @@ type ListLedgerEntriesRequest struct {
 
 func (x *ListLedgerEntriesRequest) Reset() {
 	*x = ListLedgerEntriesRequest{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[69]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4689,7 +5224,7 @@ func (x *ListLedgerEntriesRequest) String() string {
 func (*ListLedgerEntriesRequest) ProtoMessage() {}
 
 func (x *ListLedgerEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[69]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4702,7 +5237,7 @@ func (x *ListLedgerEntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLedgerEntriesRequest.ProtoReflect.Descriptor instead.
 func (*ListLedgerEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{69}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ListLedgerEntriesRequest) GetSnapshotTs() uint64 {
@@ -4786,7 +5321,7 @@ type ListLedgerEntriesResponse struct {
 
 func (x *ListLedgerEntriesResponse) Reset() {
 	*x = ListLedgerEntriesResponse{}
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[70]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4798,7 +5333,7 @@ func (x *ListLedgerEntriesResponse) String() string {
 func (*ListLedgerEntriesResponse) ProtoMessage() {}
 
 func (x *ListLedgerEntriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jorvik_v1_order_store_proto_msgTypes[70]
+	mi := &file_jorvik_v1_order_store_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4811,7 +5346,7 @@ func (x *ListLedgerEntriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLedgerEntriesResponse.ProtoReflect.Descriptor instead.
 func (*ListLedgerEntriesResponse) Descriptor() ([]byte, []int) {
-	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{70}
+	return file_jorvik_v1_order_store_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ListLedgerEntriesResponse) GetSnapshotTs() uint64 {
@@ -4895,7 +5430,7 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\border_id\x18\x01 \x01(\tR\aorderId\"o\n" +
 	"\x12GetOutcomeResponse\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x12.jorvik.v1.OutcomeR\aoutcome\x12+\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x15.jorvik.v1.OrderStateR\x05state\"\xdb\x05\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x15.jorvik.v1.OrderStateR\x05state\"\xec\a\n" +
 	"\x05Order\x12\x19\n" +
 	"\border_id\x18\x01 \x01(\tR\aorderId\x12\x1d\n" +
 	"\n" +
@@ -4916,7 +5451,12 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\x0ereturned_lines\x18\r \x03(\v2\x17.jorvik.v1.ReturnedLineR\rreturnedLines\x12(\n" +
 	"\x10refund_commit_ts\x18\x0e \x01(\x04R\x0erefundCommitTs\x12(\n" +
 	"\x10is_captured_late\x18\x0f \x01(\bR\x0eisCapturedLate\x12:\n" +
-	"\bmetadata\x18\x10 \x03(\v2\x1e.jorvik.v1.Order.MetadataEntryR\bmetadata\x1a;\n" +
+	"\bmetadata\x18\x10 \x03(\v2\x1e.jorvik.v1.Order.MetadataEntryR\bmetadata\x12'\n" +
+	"\x0freleased_amount\x18\x11 \x01(\x03R\x0ereleasedAmount\x12>\n" +
+	"\x0ereleased_lines\x18\x12 \x03(\v2\x17.jorvik.v1.ReturnedLineR\rreleasedLines\x12*\n" +
+	"\x11release_commit_ts\x18\x13 \x01(\x04R\x0freleaseCommitTs\x12.\n" +
+	"\x13extension_commit_ts\x18\x14 \x01(\x04R\x11extensionCommitTs\x12J\n" +
+	"\x13original_expires_at\x18\x15 \x01(\v2\x1a.google.protobuf.TimestampR\x11originalExpiresAt\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"C\n" +
@@ -4967,7 +5507,23 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\"Z\n" +
 	"\x13RefundOrderResponse\x12&\n" +
 	"\x05order\x18\x01 \x01(\v2\x10.jorvik.v1.OrderR\x05order\x12\x1b\n" +
-	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\"k\n" +
+	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\"\xbf\x01\n" +
+	"\x13ReleaseOrderRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\x12\x19\n" +
+	"\border_id\x18\x02 \x01(\tR\aorderId\x12\x16\n" +
+	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12>\n" +
+	"\x0ereturned_lines\x18\x04 \x03(\v2\x17.jorvik.v1.ReturnedLineR\rreturnedLines\x12\x16\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\"[\n" +
+	"\x14ReleaseOrderResponse\x12&\n" +
+	"\x05order\x18\x01 \x01(\v2\x10.jorvik.v1.OrderR\x05order\x12\x1b\n" +
+	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\"i\n" +
+	"\x11ExtendHoldRequest\x12\x19\n" +
+	"\border_id\x18\x01 \x01(\tR\aorderId\x129\n" +
+	"\n" +
+	"expires_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\"<\n" +
+	"\x12ExtendHoldResponse\x12&\n" +
+	"\x05order\x18\x01 \x01(\v2\x10.jorvik.v1.OrderR\x05order\"k\n" +
 	"\x13CancelOrderResponse\x12&\n" +
 	"\x05order\x18\x01 \x01(\v2\x10.jorvik.v1.OrderR\x05order\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x12.jorvik.v1.OutcomeR\aoutcome\"_\n" +
@@ -5081,7 +5637,36 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\vsnapshot_ts\x18\x01 \x01(\x04R\n" +
 	"snapshotTs\x12%\n" +
 	"\x05holds\x18\x02 \x03(\v2\x0f.jorvik.v1.HoldR\x05holds\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xc1\x01\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"p\n" +
+	"\x15GetSaleSummaryRequest\x12\x17\n" +
+	"\asale_id\x18\x01 \x01(\tR\x06saleId\x12\x1f\n" +
+	"\vsnapshot_ts\x18\x02 \x01(\x04R\n" +
+	"snapshotTs\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\"\xbf\x01\n" +
+	"\x16GetSaleSummaryResponse\x12\x1f\n" +
+	"\vsnapshot_ts\x18\x01 \x01(\x04R\n" +
+	"snapshotTs\x12.\n" +
+	"\x06totals\x18\x02 \x01(\v2\x16.jorvik.v1.SaleFiguresR\x06totals\x12,\n" +
+	"\x05items\x18\x03 \x03(\v2\x16.jorvik.v1.SaleFiguresR\x05items\x12&\n" +
+	"\x0fnext_page_token\x18\x04 \x01(\tR\rnextPageToken\"\xf6\x03\n" +
+	"\vSaleFigures\x12\x17\n" +
+	"\aitem_id\x18\x01 \x01(\tR\x06itemId\x12\x1d\n" +
+	"\n" +
+	"held_units\x18\x02 \x01(\x03R\theldUnits\x12\x1f\n" +
+	"\vheld_amount\x18\x03 \x01(\x03R\n" +
+	"heldAmount\x12%\n" +
+	"\x0ecaptured_units\x18\x04 \x01(\x03R\rcapturedUnits\x12'\n" +
+	"\x0fcaptured_amount\x18\x05 \x01(\x03R\x0ecapturedAmount\x12'\n" +
+	"\x0fcancelled_units\x18\x06 \x01(\x03R\x0ecancelledUnits\x12)\n" +
+	"\x10cancelled_amount\x18\a \x01(\x03R\x0fcancelledAmount\x12#\n" +
+	"\rexpired_units\x18\b \x01(\x03R\fexpiredUnits\x12%\n" +
+	"\x0eexpired_amount\x18\t \x01(\x03R\rexpiredAmount\x12%\n" +
+	"\x0ereleased_units\x18\n" +
+	" \x01(\x03R\rreleasedUnits\x12'\n" +
+	"\x0freleased_amount\x18\v \x01(\x03R\x0ereleasedAmount\x12%\n" +
+	"\x0erefunded_units\x18\f \x01(\x03R\rrefundedUnits\x12'\n" +
+	"\x0frefunded_amount\x18\r \x01(\x03R\x0erefundedAmount\"\xc1\x01\n" +
 	"\x10ListItemsRequest\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x01 \x01(\x04R\n" +
 	"snapshotTs\x12\x1b\n" +
@@ -5255,8 +5840,7 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\x18LEDGER_ENTRY_KIND_REFUND\x10\x03\x12\x1d\n" +
 	"\x19LEDGER_ENTRY_KIND_RELEASE\x10\x04\x12\x1b\n" +
 	"\x17LEDGER_ENTRY_KIND_BLOCK\x10\x05\x12\"\n" +
-	"\x1eLEDGER_ENTRY_KIND_AVAILABILITY\x10\x062\xa2\n" +
-	"\n" +
+	"\x1eLEDGER_ENTRY_KIND_AVAILABILITY\x10\x062\x95\f\n" +
 	"\fOrderService\x12I\n" +
 	"\n" +
 	"PlaceOrder\x12\x1c.jorvik.v1.PlaceOrderRequest\x1a\x1d.jorvik.v1.PlaceOrderResponse\x12P\n" +
@@ -5270,13 +5854,17 @@ const file_jorvik_v1_order_store_proto_rawDesc = "" +
 	"\x12BatchCaptureOrders\x12$.jorvik.v1.BatchCaptureOrdersRequest\x1a%.jorvik.v1.BatchCaptureOrdersResponse\x12^\n" +
 	"\x11BatchCancelOrders\x12#.jorvik.v1.BatchCancelOrdersRequest\x1a$.jorvik.v1.BatchCancelOrdersResponse\x12L\n" +
 	"\vRefundOrder\x12\x1d.jorvik.v1.RefundOrderRequest\x1a\x1e.jorvik.v1.RefundOrderResponse\x12O\n" +
+	"\fReleaseOrder\x12\x1e.jorvik.v1.ReleaseOrderRequest\x1a\x1f.jorvik.v1.ReleaseOrderResponse\x12I\n" +
+	"\n" +
+	"ExtendHold\x12\x1c.jorvik.v1.ExtendHoldRequest\x1a\x1d.jorvik.v1.ExtendHoldResponse\x12O\n" +
 	"\fReadSnapshot\x12\x1e.jorvik.v1.ReadSnapshotRequest\x1a\x1f.jorvik.v1.ReadSnapshotResponse\x128\n" +
 	"\bGetOrder\x12\x1a.jorvik.v1.GetOrderRequest\x1a\x10.jorvik.v1.Order\x12I\n" +
 	"\n" +
 	"ListOrders\x12\x1c.jorvik.v1.ListOrdersRequest\x1a\x1d.jorvik.v1.ListOrdersResponse\x12N\n" +
 	"\vWatchOrders\x12\x1d.jorvik.v1.WatchOrdersRequest\x1a\x1e.jorvik.v1.WatchOrdersResponse0\x01\x12F\n" +
 	"\tListHolds\x12\x1b.jorvik.v1.ListHoldsRequest\x1a\x1c.jorvik.v1.ListHoldsResponse\x12^\n" +
-	"\x11ListLedgerEntries\x12#.jorvik.v1.ListLedgerEntriesRequest\x1a$.jorvik.v1.ListLedgerEntriesResponse2\xbb\t\n" +
+	"\x11ListLedgerEntries\x12#.jorvik.v1.ListLedgerEntriesRequest\x1a$.jorvik.v1.ListLedgerEntriesResponse\x12U\n" +
+	"\x0eGetSaleSummary\x12 .jorvik.v1.GetSaleSummaryRequest\x1a!.jorvik.v1.GetSaleSummaryResponse2\xbb\t\n" +
 	"\x0eCatalogService\x12L\n" +
 	"\vCreateItems\x12\x1d.jorvik.v1.CreateItemsRequest\x1a\x1e.jorvik.v1.CreateItemsResponse\x12U\n" +
 	"\x0eCreateAccounts\x12 .jorvik.v1.CreateAccountsRequest\x1a!.jorvik.v1.CreateAccountsResponse\x12R\n" +
@@ -5309,7 +5897,7 @@ func file_jorvik_v1_order_store_proto_rawDescGZIP() []byte {
 }
 
 var file_jorvik_v1_order_store_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_jorvik_v1_order_store_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
+var file_jorvik_v1_order_store_proto_msgTypes = make([]protoimpl.MessageInfo, 80)
 var file_jorvik_v1_order_store_proto_goTypes = []any{
 	(OutcomeStatus)(0),                 // 0: jorvik.v1.OutcomeStatus
 	(RejectReason)(0),                  // 1: jorvik.v1.RejectReason
@@ -5340,184 +5928,205 @@ var file_jorvik_v1_order_store_proto_goTypes = []any{
 	(*CancelOrderRequest)(nil),         // 26: jorvik.v1.CancelOrderRequest
 	(*RefundOrderRequest)(nil),         // 27: jorvik.v1.RefundOrderRequest
 	(*RefundOrderResponse)(nil),        // 28: jorvik.v1.RefundOrderResponse
-	(*CancelOrderResponse)(nil),        // 29: jorvik.v1.CancelOrderResponse
-	(*BatchCaptureOrdersRequest)(nil),  // 30: jorvik.v1.BatchCaptureOrdersRequest
-	(*BatchCaptureOrdersResponse)(nil), // 31: jorvik.v1.BatchCaptureOrdersResponse
-	(*BatchCancelOrdersRequest)(nil),   // 32: jorvik.v1.BatchCancelOrdersRequest
-	(*BatchCancelOrdersResponse)(nil),  // 33: jorvik.v1.BatchCancelOrdersResponse
-	(*BatchResult)(nil),                // 34: jorvik.v1.BatchResult
-	(*ReadSnapshotRequest)(nil),        // 35: jorvik.v1.ReadSnapshotRequest
-	(*ReadSnapshotResponse)(nil),       // 36: jorvik.v1.ReadSnapshotResponse
-	(*GetOrderRequest)(nil),            // 37: jorvik.v1.GetOrderRequest
-	(*GetAccountRequest)(nil),          // 38: jorvik.v1.GetAccountRequest
-	(*GetItemRequest)(nil),             // 39: jorvik.v1.GetItemRequest
-	(*BatchGetItemsRequest)(nil),       // 40: jorvik.v1.BatchGetItemsRequest
-	(*BatchGetItemsResponse)(nil),      // 41: jorvik.v1.BatchGetItemsResponse
-	(*WatchItemsRequest)(nil),          // 42: jorvik.v1.WatchItemsRequest
-	(*WatchItemsResponse)(nil),         // 43: jorvik.v1.WatchItemsResponse
-	(*ListOrdersRequest)(nil),          // 44: jorvik.v1.ListOrdersRequest
-	(*ListOrdersResponse)(nil),         // 45: jorvik.v1.ListOrdersResponse
-	(*WatchOrdersRequest)(nil),         // 46: jorvik.v1.WatchOrdersRequest
-	(*WatchOrdersResponse)(nil),        // 47: jorvik.v1.WatchOrdersResponse
-	(*ListHoldsRequest)(nil),           // 48: jorvik.v1.ListHoldsRequest
-	(*ListHoldsResponse)(nil),          // 49: jorvik.v1.ListHoldsResponse
-	(*ListItemsRequest)(nil),           // 50: jorvik.v1.ListItemsRequest
-	(*ListItemsResponse)(nil),          // 51: jorvik.v1.ListItemsResponse
-	(*ListAccountsRequest)(nil),        // 52: jorvik.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),       // 53: jorvik.v1.ListAccountsResponse
-	(*ListCouponsRequest)(nil),         // 54: jorvik.v1.ListCouponsRequest
-	(*ListCouponsResponse)(nil),        // 55: jorvik.v1.ListCouponsResponse
-	(*CreateItemsRequest)(nil),         // 56: jorvik.v1.CreateItemsRequest
-	(*CreateItemsResponse)(nil),        // 57: jorvik.v1.CreateItemsResponse
-	(*CreateAccountsRequest)(nil),      // 58: jorvik.v1.CreateAccountsRequest
-	(*CreateAccountsResponse)(nil),     // 59: jorvik.v1.CreateAccountsResponse
-	(*CreateCouponsRequest)(nil),       // 60: jorvik.v1.CreateCouponsRequest
-	(*CreateCouponsResponse)(nil),      // 61: jorvik.v1.CreateCouponsResponse
-	(*RevokeCouponsRequest)(nil),       // 62: jorvik.v1.RevokeCouponsRequest
-	(*RevokeCouponsResponse)(nil),      // 63: jorvik.v1.RevokeCouponsResponse
-	(*SetAccountsBlockedRequest)(nil),  // 64: jorvik.v1.SetAccountsBlockedRequest
-	(*SetAccountsBlockedResponse)(nil), // 65: jorvik.v1.SetAccountsBlockedResponse
-	(*AdjustStockRequest)(nil),         // 66: jorvik.v1.AdjustStockRequest
-	(*AdjustStockResponse)(nil),        // 67: jorvik.v1.AdjustStockResponse
-	(*SetAvailabilityRequest)(nil),     // 68: jorvik.v1.SetAvailabilityRequest
-	(*SetAvailabilityResponse)(nil),    // 69: jorvik.v1.SetAvailabilityResponse
-	(*AdjustBalanceRequest)(nil),       // 70: jorvik.v1.AdjustBalanceRequest
-	(*AdjustBalanceResponse)(nil),      // 71: jorvik.v1.AdjustBalanceResponse
-	(*LedgerEntry)(nil),                // 72: jorvik.v1.LedgerEntry
-	(*ListLedgerEntriesRequest)(nil),   // 73: jorvik.v1.ListLedgerEntriesRequest
-	(*ListLedgerEntriesResponse)(nil),  // 74: jorvik.v1.ListLedgerEntriesResponse
-	nil,                                // 75: jorvik.v1.PlaceOrderRequest.MetadataEntry
-	nil,                                // 76: jorvik.v1.Order.MetadataEntry
-	(*timestamppb.Timestamp)(nil),      // 77: google.protobuf.Timestamp
+	(*ReleaseOrderRequest)(nil),        // 29: jorvik.v1.ReleaseOrderRequest
+	(*ReleaseOrderResponse)(nil),       // 30: jorvik.v1.ReleaseOrderResponse
+	(*ExtendHoldRequest)(nil),          // 31: jorvik.v1.ExtendHoldRequest
+	(*ExtendHoldResponse)(nil),         // 32: jorvik.v1.ExtendHoldResponse
+	(*CancelOrderResponse)(nil),        // 33: jorvik.v1.CancelOrderResponse
+	(*BatchCaptureOrdersRequest)(nil),  // 34: jorvik.v1.BatchCaptureOrdersRequest
+	(*BatchCaptureOrdersResponse)(nil), // 35: jorvik.v1.BatchCaptureOrdersResponse
+	(*BatchCancelOrdersRequest)(nil),   // 36: jorvik.v1.BatchCancelOrdersRequest
+	(*BatchCancelOrdersResponse)(nil),  // 37: jorvik.v1.BatchCancelOrdersResponse
+	(*BatchResult)(nil),                // 38: jorvik.v1.BatchResult
+	(*ReadSnapshotRequest)(nil),        // 39: jorvik.v1.ReadSnapshotRequest
+	(*ReadSnapshotResponse)(nil),       // 40: jorvik.v1.ReadSnapshotResponse
+	(*GetOrderRequest)(nil),            // 41: jorvik.v1.GetOrderRequest
+	(*GetAccountRequest)(nil),          // 42: jorvik.v1.GetAccountRequest
+	(*GetItemRequest)(nil),             // 43: jorvik.v1.GetItemRequest
+	(*BatchGetItemsRequest)(nil),       // 44: jorvik.v1.BatchGetItemsRequest
+	(*BatchGetItemsResponse)(nil),      // 45: jorvik.v1.BatchGetItemsResponse
+	(*WatchItemsRequest)(nil),          // 46: jorvik.v1.WatchItemsRequest
+	(*WatchItemsResponse)(nil),         // 47: jorvik.v1.WatchItemsResponse
+	(*ListOrdersRequest)(nil),          // 48: jorvik.v1.ListOrdersRequest
+	(*ListOrdersResponse)(nil),         // 49: jorvik.v1.ListOrdersResponse
+	(*WatchOrdersRequest)(nil),         // 50: jorvik.v1.WatchOrdersRequest
+	(*WatchOrdersResponse)(nil),        // 51: jorvik.v1.WatchOrdersResponse
+	(*ListHoldsRequest)(nil),           // 52: jorvik.v1.ListHoldsRequest
+	(*ListHoldsResponse)(nil),          // 53: jorvik.v1.ListHoldsResponse
+	(*GetSaleSummaryRequest)(nil),      // 54: jorvik.v1.GetSaleSummaryRequest
+	(*GetSaleSummaryResponse)(nil),     // 55: jorvik.v1.GetSaleSummaryResponse
+	(*SaleFigures)(nil),                // 56: jorvik.v1.SaleFigures
+	(*ListItemsRequest)(nil),           // 57: jorvik.v1.ListItemsRequest
+	(*ListItemsResponse)(nil),          // 58: jorvik.v1.ListItemsResponse
+	(*ListAccountsRequest)(nil),        // 59: jorvik.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),       // 60: jorvik.v1.ListAccountsResponse
+	(*ListCouponsRequest)(nil),         // 61: jorvik.v1.ListCouponsRequest
+	(*ListCouponsResponse)(nil),        // 62: jorvik.v1.ListCouponsResponse
+	(*CreateItemsRequest)(nil),         // 63: jorvik.v1.CreateItemsRequest
+	(*CreateItemsResponse)(nil),        // 64: jorvik.v1.CreateItemsResponse
+	(*CreateAccountsRequest)(nil),      // 65: jorvik.v1.CreateAccountsRequest
+	(*CreateAccountsResponse)(nil),     // 66: jorvik.v1.CreateAccountsResponse
+	(*CreateCouponsRequest)(nil),       // 67: jorvik.v1.CreateCouponsRequest
+	(*CreateCouponsResponse)(nil),      // 68: jorvik.v1.CreateCouponsResponse
+	(*RevokeCouponsRequest)(nil),       // 69: jorvik.v1.RevokeCouponsRequest
+	(*RevokeCouponsResponse)(nil),      // 70: jorvik.v1.RevokeCouponsResponse
+	(*SetAccountsBlockedRequest)(nil),  // 71: jorvik.v1.SetAccountsBlockedRequest
+	(*SetAccountsBlockedResponse)(nil), // 72: jorvik.v1.SetAccountsBlockedResponse
+	(*AdjustStockRequest)(nil),         // 73: jorvik.v1.AdjustStockRequest
+	(*AdjustStockResponse)(nil),        // 74: jorvik.v1.AdjustStockResponse
+	(*SetAvailabilityRequest)(nil),     // 75: jorvik.v1.SetAvailabilityRequest
+	(*SetAvailabilityResponse)(nil),    // 76: jorvik.v1.SetAvailabilityResponse
+	(*AdjustBalanceRequest)(nil),       // 77: jorvik.v1.AdjustBalanceRequest
+	(*AdjustBalanceResponse)(nil),      // 78: jorvik.v1.AdjustBalanceResponse
+	(*LedgerEntry)(nil),                // 79: jorvik.v1.LedgerEntry
+	(*ListLedgerEntriesRequest)(nil),   // 80: jorvik.v1.ListLedgerEntriesRequest
+	(*ListLedgerEntriesResponse)(nil),  // 81: jorvik.v1.ListLedgerEntriesResponse
+	nil,                                // 82: jorvik.v1.PlaceOrderRequest.MetadataEntry
+	nil,                                // 83: jorvik.v1.Order.MetadataEntry
+	(*timestamppb.Timestamp)(nil),      // 84: google.protobuf.Timestamp
 }
 var file_jorvik_v1_order_store_proto_depIdxs = []int32{
-	4,  // 0: jorvik.v1.PlaceOrderRequest.lines:type_name -> jorvik.v1.OrderLine
-	75, // 1: jorvik.v1.PlaceOrderRequest.metadata:type_name -> jorvik.v1.PlaceOrderRequest.MetadataEntry
-	7,  // 2: jorvik.v1.PlaceOrderResponse.outcome:type_name -> jorvik.v1.Outcome
-	2,  // 3: jorvik.v1.PlaceOrderResponse.state:type_name -> jorvik.v1.OrderState
-	0,  // 4: jorvik.v1.Outcome.status:type_name -> jorvik.v1.OutcomeStatus
-	1,  // 5: jorvik.v1.Outcome.reject_reason:type_name -> jorvik.v1.RejectReason
-	5,  // 6: jorvik.v1.PlaceOrdersRequest.orders:type_name -> jorvik.v1.PlaceOrderRequest
-	12, // 7: jorvik.v1.PlaceOrdersResponse.results:type_name -> jorvik.v1.PlaceOrderResult
-	5,  // 8: jorvik.v1.BatchPlaceOrdersRequest.orders:type_name -> jorvik.v1.PlaceOrderRequest
-	12, // 9: jorvik.v1.BatchPlaceOrdersResponse.results:type_name -> jorvik.v1.PlaceOrderResult
-	7,  // 10: jorvik.v1.PlaceOrderResult.outcome:type_name -> jorvik.v1.Outcome
-	2,  // 11: jorvik.v1.PlaceOrderResult.state:type_name -> jorvik.v1.OrderState
-	7,  // 12: jorvik.v1.ResolveOrderResponse.outcome:type_name -> jorvik.v1.Outcome
-	2,  // 13: jorvik.v1.ResolveOrderResponse.state:type_name -> jorvik.v1.OrderState
-	7,  // 14: jorvik.v1.GetOutcomeResponse.outcome:type_name -> jorvik.v1.Outcome
-	2,  // 15: jorvik.v1.GetOutcomeResponse.state:type_name -> jorvik.v1.OrderState
-	4,  // 16: jorvik.v1.Order.lines:type_name -> jorvik.v1.OrderLine
-	2,  // 17: jorvik.v1.Order.state:type_name -> jorvik.v1.OrderState
-	77, // 18: jorvik.v1.Order.placed_at:type_name -> google.protobuf.Timestamp
-	77, // 19: jorvik.v1.Order.expires_at:type_name -> google.protobuf.Timestamp
-	18, // 20: jorvik.v1.Order.returned_lines:type_name -> jorvik.v1.ReturnedLine
-	76, // 21: jorvik.v1.Order.metadata:type_name -> jorvik.v1.Order.MetadataEntry
-	77, // 22: jorvik.v1.Item.opens_at:type_name -> google.protobuf.Timestamp
-	77, // 23: jorvik.v1.Item.closes_at:type_name -> google.protobuf.Timestamp
-	2,  // 24: jorvik.v1.Hold.state:type_name -> jorvik.v1.OrderState
-	17, // 25: jorvik.v1.CaptureOrderResponse.order:type_name -> jorvik.v1.Order
-	18, // 26: jorvik.v1.RefundOrderRequest.returned_lines:type_name -> jorvik.v1.ReturnedLine
-	17, // 27: jorvik.v1.RefundOrderResponse.order:type_name -> jorvik.v1.Order
-	17, // 28: jorvik.v1.CancelOrderResponse.order:type_name -> jorvik.v1.Order
-	7,  // 29: jorvik.v1.CancelOrderResponse.outcome:type_name -> jorvik.v1.Outcome
-	34, // 30: jorvik.v1.BatchCaptureOrdersResponse.results:type_name -> jorvik.v1.BatchResult
-	34, // 31: jorvik.v1.BatchCancelOrdersResponse.results:type_name -> jorvik.v1.BatchResult
-	2,  // 32: jorvik.v1.BatchResult.state:type_name -> jorvik.v1.OrderState
-	17, // 33: jorvik.v1.BatchResult.order:type_name -> jorvik.v1.Order
-	7,  // 34: jorvik.v1.BatchResult.outcome:type_name -> jorvik.v1.Outcome
-	22, // 35: jorvik.v1.ReadSnapshotRequest.hold_keys:type_name -> jorvik.v1.HoldKey
-	19, // 36: jorvik.v1.ReadSnapshotResponse.items:type_name -> jorvik.v1.Item
-	20, // 37: jorvik.v1.ReadSnapshotResponse.accounts:type_name -> jorvik.v1.Account
-	21, // 38: jorvik.v1.ReadSnapshotResponse.coupons:type_name -> jorvik.v1.Coupon
-	17, // 39: jorvik.v1.ReadSnapshotResponse.orders:type_name -> jorvik.v1.Order
-	23, // 40: jorvik.v1.ReadSnapshotResponse.holds:type_name -> jorvik.v1.Hold
-	19, // 41: jorvik.v1.BatchGetItemsResponse.items:type_name -> jorvik.v1.Item
-	19, // 42: jorvik.v1.WatchItemsResponse.items:type_name -> jorvik.v1.Item
-	2,  // 43: jorvik.v1.ListOrdersRequest.state:type_name -> jorvik.v1.OrderState
-	17, // 44: jorvik.v1.ListOrdersResponse.orders:type_name -> jorvik.v1.Order
-	17, // 45: jorvik.v1.WatchOrdersResponse.orders:type_name -> jorvik.v1.Order
-	23, // 46: jorvik.v1.ListHoldsResponse.holds:type_name -> jorvik.v1.Hold
-	19, // 47: jorvik.v1.ListItemsResponse.items:type_name -> jorvik.v1.Item
-	20, // 48: jorvik.v1.ListAccountsResponse.accounts:type_name -> jorvik.v1.Account
-	21, // 49: jorvik.v1.ListCouponsResponse.coupons:type_name -> jorvik.v1.Coupon
-	19, // 50: jorvik.v1.CreateItemsRequest.items:type_name -> jorvik.v1.Item
-	20, // 51: jorvik.v1.CreateAccountsRequest.accounts:type_name -> jorvik.v1.Account
-	77, // 52: jorvik.v1.SetAvailabilityRequest.opens_at:type_name -> google.protobuf.Timestamp
-	77, // 53: jorvik.v1.SetAvailabilityRequest.closes_at:type_name -> google.protobuf.Timestamp
-	3,  // 54: jorvik.v1.LedgerEntry.kind:type_name -> jorvik.v1.LedgerEntryKind
-	77, // 55: jorvik.v1.LedgerEntry.committed_at:type_name -> google.protobuf.Timestamp
-	18, // 56: jorvik.v1.LedgerEntry.returned_lines:type_name -> jorvik.v1.ReturnedLine
-	77, // 57: jorvik.v1.LedgerEntry.opens_at:type_name -> google.protobuf.Timestamp
-	77, // 58: jorvik.v1.LedgerEntry.closes_at:type_name -> google.protobuf.Timestamp
-	72, // 59: jorvik.v1.ListLedgerEntriesResponse.entries:type_name -> jorvik.v1.LedgerEntry
-	5,  // 60: jorvik.v1.OrderService.PlaceOrder:input_type -> jorvik.v1.PlaceOrderRequest
-	8,  // 61: jorvik.v1.OrderService.PlaceOrders:input_type -> jorvik.v1.PlaceOrdersRequest
-	10, // 62: jorvik.v1.OrderService.BatchPlaceOrders:input_type -> jorvik.v1.BatchPlaceOrdersRequest
-	13, // 63: jorvik.v1.OrderService.ResolveOrder:input_type -> jorvik.v1.ResolveOrderRequest
-	15, // 64: jorvik.v1.OrderService.GetOutcome:input_type -> jorvik.v1.GetOutcomeRequest
-	24, // 65: jorvik.v1.OrderService.CaptureOrder:input_type -> jorvik.v1.CaptureOrderRequest
-	26, // 66: jorvik.v1.OrderService.CancelOrder:input_type -> jorvik.v1.CancelOrderRequest
-	30, // 67: jorvik.v1.OrderService.BatchCaptureOrders:input_type -> jorvik.v1.BatchCaptureOrdersRequest
-	32, // 68: jorvik.v1.OrderService.BatchCancelOrders:input_type -> jorvik.v1.BatchCancelOrdersRequest
-	27, // 69: jorvik.v1.OrderService.RefundOrder:input_type -> jorvik.v1.RefundOrderRequest
-	35, // 70: jorvik.v1.OrderService.ReadSnapshot:input_type -> jorvik.v1.ReadSnapshotRequest
-	37, // 71: jorvik.v1.OrderService.GetOrder:input_type -> jorvik.v1.GetOrderRequest
-	44, // 72: jorvik.v1.OrderService.ListOrders:input_type -> jorvik.v1.ListOrdersRequest
-	46, // 73: jorvik.v1.OrderService.WatchOrders:input_type -> jorvik.v1.WatchOrdersRequest
-	48, // 74: jorvik.v1.OrderService.ListHolds:input_type -> jorvik.v1.ListHoldsRequest
-	73, // 75: jorvik.v1.OrderService.ListLedgerEntries:input_type -> jorvik.v1.ListLedgerEntriesRequest
-	56, // 76: jorvik.v1.CatalogService.CreateItems:input_type -> jorvik.v1.CreateItemsRequest
-	58, // 77: jorvik.v1.CatalogService.CreateAccounts:input_type -> jorvik.v1.CreateAccountsRequest
-	60, // 78: jorvik.v1.CatalogService.CreateCoupons:input_type -> jorvik.v1.CreateCouponsRequest
-	62, // 79: jorvik.v1.CatalogService.RevokeCoupons:input_type -> jorvik.v1.RevokeCouponsRequest
-	64, // 80: jorvik.v1.CatalogService.SetAccountsBlocked:input_type -> jorvik.v1.SetAccountsBlockedRequest
-	66, // 81: jorvik.v1.CatalogService.AdjustStock:input_type -> jorvik.v1.AdjustStockRequest
-	70, // 82: jorvik.v1.CatalogService.AdjustBalance:input_type -> jorvik.v1.AdjustBalanceRequest
-	68, // 83: jorvik.v1.CatalogService.SetAvailability:input_type -> jorvik.v1.SetAvailabilityRequest
-	39, // 84: jorvik.v1.CatalogService.GetItem:input_type -> jorvik.v1.GetItemRequest
-	40, // 85: jorvik.v1.CatalogService.BatchGetItems:input_type -> jorvik.v1.BatchGetItemsRequest
-	42, // 86: jorvik.v1.CatalogService.WatchItems:input_type -> jorvik.v1.WatchItemsRequest
-	38, // 87: jorvik.v1.CatalogService.GetAccount:input_type -> jorvik.v1.GetAccountRequest
-	50, // 88: jorvik.v1.CatalogService.ListItems:input_type -> jorvik.v1.ListItemsRequest
-	52, // 89: jorvik.v1.CatalogService.ListAccounts:input_type -> jorvik.v1.ListAccountsRequest
-	54, // 90: jorvik.v1.CatalogService.ListCoupons:input_type -> jorvik.v1.ListCouponsRequest
-	6,  // 91: jorvik.v1.OrderService.PlaceOrder:output_type -> jorvik.v1.PlaceOrderResponse
-	9,  // 92: jorvik.v1.OrderService.PlaceOrders:output_type -> jorvik.v1.PlaceOrdersResponse
-	11, // 93: jorvik.v1.OrderService.BatchPlaceOrders:output_type -> jorvik.v1.BatchPlaceOrdersResponse
-	14, // 94: jorvik.v1.OrderService.ResolveOrder:output_type -> jorvik.v1.ResolveOrderResponse
-	16, // 95: jorvik.v1.OrderService.GetOutcome:output_type -> jorvik.v1.GetOutcomeResponse
-	25, // 96: jorvik.v1.OrderService.CaptureOrder:output_type -> jorvik.v1.CaptureOrderResponse
-	29, // 97: jorvik.v1.OrderService.CancelOrder:output_type -> jorvik.v1.CancelOrderResponse
-	31, // 98: jorvik.v1.OrderService.BatchCaptureOrders:output_type -> jorvik.v1.BatchCaptureOrdersResponse
-	33, // 99: jorvik.v1.OrderService.BatchCancelOrders:output_type -> jorvik.v1.BatchCancelOrdersResponse
-	28, // 100: jorvik.v1.OrderService.RefundOrder:output_type -> jorvik.v1.RefundOrderResponse
-	36, // 101: jorvik.v1.OrderService.ReadSnapshot:output_type -> jorvik.v1.ReadSnapshotResponse
-	17, // 102: jorvik.v1.OrderService.GetOrder:output_type -> jorvik.v1.Order
-	45, // 103: jorvik.v1.OrderService.ListOrders:output_type -> jorvik.v1.ListOrdersResponse
-	47, // 104: jorvik.v1.OrderService.WatchOrders:output_type -> jorvik.v1.WatchOrdersResponse
-	49, // 105: jorvik.v1.OrderService.ListHolds:output_type -> jorvik.v1.ListHoldsResponse
-	74, // 106: jorvik.v1.OrderService.ListLedgerEntries:output_type -> jorvik.v1.ListLedgerEntriesResponse
-	57, // 107: jorvik.v1.CatalogService.CreateItems:output_type -> jorvik.v1.CreateItemsResponse
-	59, // 108: jorvik.v1.CatalogService.CreateAccounts:output_type -> jorvik.v1.CreateAccountsResponse
-	61, // 109: jorvik.v1.CatalogService.CreateCoupons:output_type -> jorvik.v1.CreateCouponsResponse
-	63, // 110: jorvik.v1.CatalogService.RevokeCoupons:output_type -> jorvik.v1.RevokeCouponsResponse
-	65, // 111: jorvik.v1.CatalogService.SetAccountsBlocked:output_type -> jorvik.v1.SetAccountsBlockedResponse
-	67, // 112: jorvik.v1.CatalogService.AdjustStock:output_type -> jorvik.v1.AdjustStockResponse
-	71, // 113: jorvik.v1.CatalogService.AdjustBalance:output_type -> jorvik.v1.AdjustBalanceResponse
-	69, // 114: jorvik.v1.CatalogService.SetAvailability:output_type -> jorvik.v1.SetAvailabilityResponse
-	19, // 115: jorvik.v1.CatalogService.GetItem:output_type -> jorvik.v1.Item
-	41, // 116: jorvik.v1.CatalogService.BatchGetItems:output_type -> jorvik.v1.BatchGetItemsResponse
-	43, // 117: jorvik.v1.CatalogService.WatchItems:output_type -> jorvik.v1.WatchItemsResponse
-	20, // 118: jorvik.v1.CatalogService.GetAccount:output_type -> jorvik.v1.Account
-	51, // 119: jorvik.v1.CatalogService.ListItems:output_type -> jorvik.v1.ListItemsResponse
-	53, // 120: jorvik.v1.CatalogService.ListAccounts:output_type -> jorvik.v1.ListAccountsResponse
-	55, // 121: jorvik.v1.CatalogService.ListCoupons:output_type -> jorvik.v1.ListCouponsResponse
-	91, // [91:122] is the sub-list for method output_type
-	60, // [60:91] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	4,   // 0: jorvik.v1.PlaceOrderRequest.lines:type_name -> jorvik.v1.OrderLine
+	82,  // 1: jorvik.v1.PlaceOrderRequest.metadata:type_name -> jorvik.v1.PlaceOrderRequest.MetadataEntry
+	7,   // 2: jorvik.v1.PlaceOrderResponse.outcome:type_name -> jorvik.v1.Outcome
+	2,   // 3: jorvik.v1.PlaceOrderResponse.state:type_name -> jorvik.v1.OrderState
+	0,   // 4: jorvik.v1.Outcome.status:type_name -> jorvik.v1.OutcomeStatus
+	1,   // 5: jorvik.v1.Outcome.reject_reason:type_name -> jorvik.v1.RejectReason
+	5,   // 6: jorvik.v1.PlaceOrdersRequest.orders:type_name -> jorvik.v1.PlaceOrderRequest
+	12,  // 7: jorvik.v1.PlaceOrdersResponse.results:type_name -> jorvik.v1.PlaceOrderResult
+	5,   // 8: jorvik.v1.BatchPlaceOrdersRequest.orders:type_name -> jorvik.v1.PlaceOrderRequest
+	12,  // 9: jorvik.v1.BatchPlaceOrdersResponse.results:type_name -> jorvik.v1.PlaceOrderResult
+	7,   // 10: jorvik.v1.PlaceOrderResult.outcome:type_name -> jorvik.v1.Outcome
+	2,   // 11: jorvik.v1.PlaceOrderResult.state:type_name -> jorvik.v1.OrderState
+	7,   // 12: jorvik.v1.ResolveOrderResponse.outcome:type_name -> jorvik.v1.Outcome
+	2,   // 13: jorvik.v1.ResolveOrderResponse.state:type_name -> jorvik.v1.OrderState
+	7,   // 14: jorvik.v1.GetOutcomeResponse.outcome:type_name -> jorvik.v1.Outcome
+	2,   // 15: jorvik.v1.GetOutcomeResponse.state:type_name -> jorvik.v1.OrderState
+	4,   // 16: jorvik.v1.Order.lines:type_name -> jorvik.v1.OrderLine
+	2,   // 17: jorvik.v1.Order.state:type_name -> jorvik.v1.OrderState
+	84,  // 18: jorvik.v1.Order.placed_at:type_name -> google.protobuf.Timestamp
+	84,  // 19: jorvik.v1.Order.expires_at:type_name -> google.protobuf.Timestamp
+	18,  // 20: jorvik.v1.Order.returned_lines:type_name -> jorvik.v1.ReturnedLine
+	83,  // 21: jorvik.v1.Order.metadata:type_name -> jorvik.v1.Order.MetadataEntry
+	18,  // 22: jorvik.v1.Order.released_lines:type_name -> jorvik.v1.ReturnedLine
+	84,  // 23: jorvik.v1.Order.original_expires_at:type_name -> google.protobuf.Timestamp
+	84,  // 24: jorvik.v1.Item.opens_at:type_name -> google.protobuf.Timestamp
+	84,  // 25: jorvik.v1.Item.closes_at:type_name -> google.protobuf.Timestamp
+	2,   // 26: jorvik.v1.Hold.state:type_name -> jorvik.v1.OrderState
+	17,  // 27: jorvik.v1.CaptureOrderResponse.order:type_name -> jorvik.v1.Order
+	18,  // 28: jorvik.v1.RefundOrderRequest.returned_lines:type_name -> jorvik.v1.ReturnedLine
+	17,  // 29: jorvik.v1.RefundOrderResponse.order:type_name -> jorvik.v1.Order
+	18,  // 30: jorvik.v1.ReleaseOrderRequest.returned_lines:type_name -> jorvik.v1.ReturnedLine
+	17,  // 31: jorvik.v1.ReleaseOrderResponse.order:type_name -> jorvik.v1.Order
+	84,  // 32: jorvik.v1.ExtendHoldRequest.expires_at:type_name -> google.protobuf.Timestamp
+	17,  // 33: jorvik.v1.ExtendHoldResponse.order:type_name -> jorvik.v1.Order
+	17,  // 34: jorvik.v1.CancelOrderResponse.order:type_name -> jorvik.v1.Order
+	7,   // 35: jorvik.v1.CancelOrderResponse.outcome:type_name -> jorvik.v1.Outcome
+	38,  // 36: jorvik.v1.BatchCaptureOrdersResponse.results:type_name -> jorvik.v1.BatchResult
+	38,  // 37: jorvik.v1.BatchCancelOrdersResponse.results:type_name -> jorvik.v1.BatchResult
+	2,   // 38: jorvik.v1.BatchResult.state:type_name -> jorvik.v1.OrderState
+	17,  // 39: jorvik.v1.BatchResult.order:type_name -> jorvik.v1.Order
+	7,   // 40: jorvik.v1.BatchResult.outcome:type_name -> jorvik.v1.Outcome
+	22,  // 41: jorvik.v1.ReadSnapshotRequest.hold_keys:type_name -> jorvik.v1.HoldKey
+	19,  // 42: jorvik.v1.ReadSnapshotResponse.items:type_name -> jorvik.v1.Item
+	20,  // 43: jorvik.v1.ReadSnapshotResponse.accounts:type_name -> jorvik.v1.Account
+	21,  // 44: jorvik.v1.ReadSnapshotResponse.coupons:type_name -> jorvik.v1.Coupon
+	17,  // 45: jorvik.v1.ReadSnapshotResponse.orders:type_name -> jorvik.v1.Order
+	23,  // 46: jorvik.v1.ReadSnapshotResponse.holds:type_name -> jorvik.v1.Hold
+	19,  // 47: jorvik.v1.BatchGetItemsResponse.items:type_name -> jorvik.v1.Item
+	19,  // 48: jorvik.v1.WatchItemsResponse.items:type_name -> jorvik.v1.Item
+	2,   // 49: jorvik.v1.ListOrdersRequest.state:type_name -> jorvik.v1.OrderState
+	17,  // 50: jorvik.v1.ListOrdersResponse.orders:type_name -> jorvik.v1.Order
+	17,  // 51: jorvik.v1.WatchOrdersResponse.orders:type_name -> jorvik.v1.Order
+	23,  // 52: jorvik.v1.ListHoldsResponse.holds:type_name -> jorvik.v1.Hold
+	56,  // 53: jorvik.v1.GetSaleSummaryResponse.totals:type_name -> jorvik.v1.SaleFigures
+	56,  // 54: jorvik.v1.GetSaleSummaryResponse.items:type_name -> jorvik.v1.SaleFigures
+	19,  // 55: jorvik.v1.ListItemsResponse.items:type_name -> jorvik.v1.Item
+	20,  // 56: jorvik.v1.ListAccountsResponse.accounts:type_name -> jorvik.v1.Account
+	21,  // 57: jorvik.v1.ListCouponsResponse.coupons:type_name -> jorvik.v1.Coupon
+	19,  // 58: jorvik.v1.CreateItemsRequest.items:type_name -> jorvik.v1.Item
+	20,  // 59: jorvik.v1.CreateAccountsRequest.accounts:type_name -> jorvik.v1.Account
+	84,  // 60: jorvik.v1.SetAvailabilityRequest.opens_at:type_name -> google.protobuf.Timestamp
+	84,  // 61: jorvik.v1.SetAvailabilityRequest.closes_at:type_name -> google.protobuf.Timestamp
+	3,   // 62: jorvik.v1.LedgerEntry.kind:type_name -> jorvik.v1.LedgerEntryKind
+	84,  // 63: jorvik.v1.LedgerEntry.committed_at:type_name -> google.protobuf.Timestamp
+	18,  // 64: jorvik.v1.LedgerEntry.returned_lines:type_name -> jorvik.v1.ReturnedLine
+	84,  // 65: jorvik.v1.LedgerEntry.opens_at:type_name -> google.protobuf.Timestamp
+	84,  // 66: jorvik.v1.LedgerEntry.closes_at:type_name -> google.protobuf.Timestamp
+	79,  // 67: jorvik.v1.ListLedgerEntriesResponse.entries:type_name -> jorvik.v1.LedgerEntry
+	5,   // 68: jorvik.v1.OrderService.PlaceOrder:input_type -> jorvik.v1.PlaceOrderRequest
+	8,   // 69: jorvik.v1.OrderService.PlaceOrders:input_type -> jorvik.v1.PlaceOrdersRequest
+	10,  // 70: jorvik.v1.OrderService.BatchPlaceOrders:input_type -> jorvik.v1.BatchPlaceOrdersRequest
+	13,  // 71: jorvik.v1.OrderService.ResolveOrder:input_type -> jorvik.v1.ResolveOrderRequest
+	15,  // 72: jorvik.v1.OrderService.GetOutcome:input_type -> jorvik.v1.GetOutcomeRequest
+	24,  // 73: jorvik.v1.OrderService.CaptureOrder:input_type -> jorvik.v1.CaptureOrderRequest
+	26,  // 74: jorvik.v1.OrderService.CancelOrder:input_type -> jorvik.v1.CancelOrderRequest
+	34,  // 75: jorvik.v1.OrderService.BatchCaptureOrders:input_type -> jorvik.v1.BatchCaptureOrdersRequest
+	36,  // 76: jorvik.v1.OrderService.BatchCancelOrders:input_type -> jorvik.v1.BatchCancelOrdersRequest
+	27,  // 77: jorvik.v1.OrderService.RefundOrder:input_type -> jorvik.v1.RefundOrderRequest
+	29,  // 78: jorvik.v1.OrderService.ReleaseOrder:input_type -> jorvik.v1.ReleaseOrderRequest
+	31,  // 79: jorvik.v1.OrderService.ExtendHold:input_type -> jorvik.v1.ExtendHoldRequest
+	39,  // 80: jorvik.v1.OrderService.ReadSnapshot:input_type -> jorvik.v1.ReadSnapshotRequest
+	41,  // 81: jorvik.v1.OrderService.GetOrder:input_type -> jorvik.v1.GetOrderRequest
+	48,  // 82: jorvik.v1.OrderService.ListOrders:input_type -> jorvik.v1.ListOrdersRequest
+	50,  // 83: jorvik.v1.OrderService.WatchOrders:input_type -> jorvik.v1.WatchOrdersRequest
+	52,  // 84: jorvik.v1.OrderService.ListHolds:input_type -> jorvik.v1.ListHoldsRequest
+	80,  // 85: jorvik.v1.OrderService.ListLedgerEntries:input_type -> jorvik.v1.ListLedgerEntriesRequest
+	54,  // 86: jorvik.v1.OrderService.GetSaleSummary:input_type -> jorvik.v1.GetSaleSummaryRequest
+	63,  // 87: jorvik.v1.CatalogService.CreateItems:input_type -> jorvik.v1.CreateItemsRequest
+	65,  // 88: jorvik.v1.CatalogService.CreateAccounts:input_type -> jorvik.v1.CreateAccountsRequest
+	67,  // 89: jorvik.v1.CatalogService.CreateCoupons:input_type -> jorvik.v1.CreateCouponsRequest
+	69,  // 90: jorvik.v1.CatalogService.RevokeCoupons:input_type -> jorvik.v1.RevokeCouponsRequest
+	71,  // 91: jorvik.v1.CatalogService.SetAccountsBlocked:input_type -> jorvik.v1.SetAccountsBlockedRequest
+	73,  // 92: jorvik.v1.CatalogService.AdjustStock:input_type -> jorvik.v1.AdjustStockRequest
+	77,  // 93: jorvik.v1.CatalogService.AdjustBalance:input_type -> jorvik.v1.AdjustBalanceRequest
+	75,  // 94: jorvik.v1.CatalogService.SetAvailability:input_type -> jorvik.v1.SetAvailabilityRequest
+	43,  // 95: jorvik.v1.CatalogService.GetItem:input_type -> jorvik.v1.GetItemRequest
+	44,  // 96: jorvik.v1.CatalogService.BatchGetItems:input_type -> jorvik.v1.BatchGetItemsRequest
+	46,  // 97: jorvik.v1.CatalogService.WatchItems:input_type -> jorvik.v1.WatchItemsRequest
+	42,  // 98: jorvik.v1.CatalogService.GetAccount:input_type -> jorvik.v1.GetAccountRequest
+	57,  // 99: jorvik.v1.CatalogService.ListItems:input_type -> jorvik.v1.ListItemsRequest
+	59,  // 100: jorvik.v1.CatalogService.ListAccounts:input_type -> jorvik.v1.ListAccountsRequest
+	61,  // 101: jorvik.v1.CatalogService.ListCoupons:input_type -> jorvik.v1.ListCouponsRequest
+	6,   // 102: jorvik.v1.OrderService.PlaceOrder:output_type -> jorvik.v1.PlaceOrderResponse
+	9,   // 103: jorvik.v1.OrderService.PlaceOrders:output_type -> jorvik.v1.PlaceOrdersResponse
+	11,  // 104: jorvik.v1.OrderService.BatchPlaceOrders:output_type -> jorvik.v1.BatchPlaceOrdersResponse
+	14,  // 105: jorvik.v1.OrderService.ResolveOrder:output_type -> jorvik.v1.ResolveOrderResponse
+	16,  // 106: jorvik.v1.OrderService.GetOutcome:output_type -> jorvik.v1.GetOutcomeResponse
+	25,  // 107: jorvik.v1.OrderService.CaptureOrder:output_type -> jorvik.v1.CaptureOrderResponse
+	33,  // 108: jorvik.v1.OrderService.CancelOrder:output_type -> jorvik.v1.CancelOrderResponse
+	35,  // 109: jorvik.v1.OrderService.BatchCaptureOrders:output_type -> jorvik.v1.BatchCaptureOrdersResponse
+	37,  // 110: jorvik.v1.OrderService.BatchCancelOrders:output_type -> jorvik.v1.BatchCancelOrdersResponse
+	28,  // 111: jorvik.v1.OrderService.RefundOrder:output_type -> jorvik.v1.RefundOrderResponse
+	30,  // 112: jorvik.v1.OrderService.ReleaseOrder:output_type -> jorvik.v1.ReleaseOrderResponse
+	32,  // 113: jorvik.v1.OrderService.ExtendHold:output_type -> jorvik.v1.ExtendHoldResponse
+	40,  // 114: jorvik.v1.OrderService.ReadSnapshot:output_type -> jorvik.v1.ReadSnapshotResponse
+	17,  // 115: jorvik.v1.OrderService.GetOrder:output_type -> jorvik.v1.Order
+	49,  // 116: jorvik.v1.OrderService.ListOrders:output_type -> jorvik.v1.ListOrdersResponse
+	51,  // 117: jorvik.v1.OrderService.WatchOrders:output_type -> jorvik.v1.WatchOrdersResponse
+	53,  // 118: jorvik.v1.OrderService.ListHolds:output_type -> jorvik.v1.ListHoldsResponse
+	81,  // 119: jorvik.v1.OrderService.ListLedgerEntries:output_type -> jorvik.v1.ListLedgerEntriesResponse
+	55,  // 120: jorvik.v1.OrderService.GetSaleSummary:output_type -> jorvik.v1.GetSaleSummaryResponse
+	64,  // 121: jorvik.v1.CatalogService.CreateItems:output_type -> jorvik.v1.CreateItemsResponse
+	66,  // 122: jorvik.v1.CatalogService.CreateAccounts:output_type -> jorvik.v1.CreateAccountsResponse
+	68,  // 123: jorvik.v1.CatalogService.CreateCoupons:output_type -> jorvik.v1.CreateCouponsResponse
+	70,  // 124: jorvik.v1.CatalogService.RevokeCoupons:output_type -> jorvik.v1.RevokeCouponsResponse
+	72,  // 125: jorvik.v1.CatalogService.SetAccountsBlocked:output_type -> jorvik.v1.SetAccountsBlockedResponse
+	74,  // 126: jorvik.v1.CatalogService.AdjustStock:output_type -> jorvik.v1.AdjustStockResponse
+	78,  // 127: jorvik.v1.CatalogService.AdjustBalance:output_type -> jorvik.v1.AdjustBalanceResponse
+	76,  // 128: jorvik.v1.CatalogService.SetAvailability:output_type -> jorvik.v1.SetAvailabilityResponse
+	19,  // 129: jorvik.v1.CatalogService.GetItem:output_type -> jorvik.v1.Item
+	45,  // 130: jorvik.v1.CatalogService.BatchGetItems:output_type -> jorvik.v1.BatchGetItemsResponse
+	47,  // 131: jorvik.v1.CatalogService.WatchItems:output_type -> jorvik.v1.WatchItemsResponse
+	20,  // 132: jorvik.v1.CatalogService.GetAccount:output_type -> jorvik.v1.Account
+	58,  // 133: jorvik.v1.CatalogService.ListItems:output_type -> jorvik.v1.ListItemsResponse
+	60,  // 134: jorvik.v1.CatalogService.ListAccounts:output_type -> jorvik.v1.ListAccountsResponse
+	62,  // 135: jorvik.v1.CatalogService.ListCoupons:output_type -> jorvik.v1.ListCouponsResponse
+	102, // [102:136] is the sub-list for method output_type
+	68,  // [68:102] is the sub-list for method input_type
+	68,  // [68:68] is the sub-list for extension type_name
+	68,  // [68:68] is the sub-list for extension extendee
+	0,   // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_jorvik_v1_order_store_proto_init() }
@@ -5526,14 +6135,14 @@ func file_jorvik_v1_order_store_proto_init() {
 		return
 	}
 	file_jorvik_v1_order_store_proto_msgTypes[0].OneofWrappers = []any{}
-	file_jorvik_v1_order_store_proto_msgTypes[64].OneofWrappers = []any{}
+	file_jorvik_v1_order_store_proto_msgTypes[71].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jorvik_v1_order_store_proto_rawDesc), len(file_jorvik_v1_order_store_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   73,
+			NumMessages:   80,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -34,12 +34,15 @@ const (
 	OrderService_BatchCaptureOrders_FullMethodName = "/jorvik.v1.OrderService/BatchCaptureOrders"
 	OrderService_BatchCancelOrders_FullMethodName  = "/jorvik.v1.OrderService/BatchCancelOrders"
 	OrderService_RefundOrder_FullMethodName        = "/jorvik.v1.OrderService/RefundOrder"
+	OrderService_ReleaseOrder_FullMethodName       = "/jorvik.v1.OrderService/ReleaseOrder"
+	OrderService_ExtendHold_FullMethodName         = "/jorvik.v1.OrderService/ExtendHold"
 	OrderService_ReadSnapshot_FullMethodName       = "/jorvik.v1.OrderService/ReadSnapshot"
 	OrderService_GetOrder_FullMethodName           = "/jorvik.v1.OrderService/GetOrder"
 	OrderService_ListOrders_FullMethodName         = "/jorvik.v1.OrderService/ListOrders"
 	OrderService_WatchOrders_FullMethodName        = "/jorvik.v1.OrderService/WatchOrders"
 	OrderService_ListHolds_FullMethodName          = "/jorvik.v1.OrderService/ListHolds"
 	OrderService_ListLedgerEntries_FullMethodName  = "/jorvik.v1.OrderService/ListLedgerEntries"
+	OrderService_GetSaleSummary_FullMethodName     = "/jorvik.v1.OrderService/GetSaleSummary"
 )
 
 // OrderServiceClient is the client API for OrderService service.
@@ -83,6 +86,12 @@ type OrderServiceClient interface {
 	// RefundOrder returns funds and units of a captured order, atomically and once per request_id.
 	// NOT_FOUND and FAILED_PRECONDITION are final for its request_id. The coupon stays redeemed.
 	RefundOrder(ctx context.Context, in *RefundOrderRequest, opts ...grpc.CallOption) (*RefundOrderResponse, error)
+	// ReleaseOrder is RefundOrder for a held order. A later capture, cancellation or expiry covers the rest.
+	ReleaseOrder(ctx context.Context, in *ReleaseOrderRequest, opts ...grpc.CallOption) (*ReleaseOrderResponse, error)
+	// ExtendHold moves a held order's expires_at to a later time, and leaves one that is as late already.
+	// It is idempotent. An order that is not held, has no timeout or is past its expires_at gives
+	// FAILED_PRECONDITION, and one that has not committed NOT_FOUND.
+	ExtendHold(ctx context.Context, in *ExtendHoldRequest, opts ...grpc.CallOption) (*ExtendHoldResponse, error)
 	// ReadSnapshot reads any mix of keys at one snapshot.
 	ReadSnapshot(ctx context.Context, in *ReadSnapshotRequest, opts ...grpc.CallOption) (*ReadSnapshotResponse, error)
 	// GetOrder is ReadSnapshot for one order. An absent order gives NOT_FOUND.
@@ -98,6 +107,8 @@ type OrderServiceClient interface {
 	// ListLedgerEntries pages through the applied adjustments, refunds, releases, blocks and changes of
 	// availability of one snapshot, as ListOrders does.
 	ListLedgerEntries(ctx context.Context, in *ListLedgerEntriesRequest, opts ...grpc.CallOption) (*ListLedgerEntriesResponse, error)
+	// GetSaleSummary adds up the orders of one sale at one snapshot. A sale without orders has zeros.
+	GetSaleSummary(ctx context.Context, in *GetSaleSummaryRequest, opts ...grpc.CallOption) (*GetSaleSummaryResponse, error)
 }
 
 type orderServiceClient struct {
@@ -211,6 +222,26 @@ func (c *orderServiceClient) RefundOrder(ctx context.Context, in *RefundOrderReq
 	return out, nil
 }
 
+func (c *orderServiceClient) ReleaseOrder(ctx context.Context, in *ReleaseOrderRequest, opts ...grpc.CallOption) (*ReleaseOrderResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReleaseOrderResponse)
+	err := c.cc.Invoke(ctx, OrderService_ReleaseOrder_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *orderServiceClient) ExtendHold(ctx context.Context, in *ExtendHoldRequest, opts ...grpc.CallOption) (*ExtendHoldResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ExtendHoldResponse)
+	err := c.cc.Invoke(ctx, OrderService_ExtendHold_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *orderServiceClient) ReadSnapshot(ctx context.Context, in *ReadSnapshotRequest, opts ...grpc.CallOption) (*ReadSnapshotResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ReadSnapshotResponse)
@@ -280,6 +311,16 @@ func (c *orderServiceClient) ListLedgerEntries(ctx context.Context, in *ListLedg
 	return out, nil
 }
 
+func (c *orderServiceClient) GetSaleSummary(ctx context.Context, in *GetSaleSummaryRequest, opts ...grpc.CallOption) (*GetSaleSummaryResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetSaleSummaryResponse)
+	err := c.cc.Invoke(ctx, OrderService_GetSaleSummary_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // OrderServiceServer is the server API for OrderService service.
 // All implementations must embed UnimplementedOrderServiceServer
 // for forward compatibility.
@@ -321,6 +362,12 @@ type OrderServiceServer interface {
 	// RefundOrder returns funds and units of a captured order, atomically and once per request_id.
 	// NOT_FOUND and FAILED_PRECONDITION are final for its request_id. The coupon stays redeemed.
 	RefundOrder(context.Context, *RefundOrderRequest) (*RefundOrderResponse, error)
+	// ReleaseOrder is RefundOrder for a held order. A later capture, cancellation or expiry covers the rest.
+	ReleaseOrder(context.Context, *ReleaseOrderRequest) (*ReleaseOrderResponse, error)
+	// ExtendHold moves a held order's expires_at to a later time, and leaves one that is as late already.
+	// It is idempotent. An order that is not held, has no timeout or is past its expires_at gives
+	// FAILED_PRECONDITION, and one that has not committed NOT_FOUND.
+	ExtendHold(context.Context, *ExtendHoldRequest) (*ExtendHoldResponse, error)
 	// ReadSnapshot reads any mix of keys at one snapshot.
 	ReadSnapshot(context.Context, *ReadSnapshotRequest) (*ReadSnapshotResponse, error)
 	// GetOrder is ReadSnapshot for one order. An absent order gives NOT_FOUND.
@@ -336,6 +383,8 @@ type OrderServiceServer interface {
 	// ListLedgerEntries pages through the applied adjustments, refunds, releases, blocks and changes of
 	// availability of one snapshot, as ListOrders does.
 	ListLedgerEntries(context.Context, *ListLedgerEntriesRequest) (*ListLedgerEntriesResponse, error)
+	// GetSaleSummary adds up the orders of one sale at one snapshot. A sale without orders has zeros.
+	GetSaleSummary(context.Context, *GetSaleSummaryRequest) (*GetSaleSummaryResponse, error)
 	mustEmbedUnimplementedOrderServiceServer()
 }
 
@@ -376,6 +425,12 @@ func (UnimplementedOrderServiceServer) BatchCancelOrders(context.Context, *Batch
 func (UnimplementedOrderServiceServer) RefundOrder(context.Context, *RefundOrderRequest) (*RefundOrderResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RefundOrder not implemented")
 }
+func (UnimplementedOrderServiceServer) ReleaseOrder(context.Context, *ReleaseOrderRequest) (*ReleaseOrderResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReleaseOrder not implemented")
+}
+func (UnimplementedOrderServiceServer) ExtendHold(context.Context, *ExtendHoldRequest) (*ExtendHoldResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ExtendHold not implemented")
+}
 func (UnimplementedOrderServiceServer) ReadSnapshot(context.Context, *ReadSnapshotRequest) (*ReadSnapshotResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadSnapshot not implemented")
 }
@@ -393,6 +448,9 @@ func (UnimplementedOrderServiceServer) ListHolds(context.Context, *ListHoldsRequ
 }
 func (UnimplementedOrderServiceServer) ListLedgerEntries(context.Context, *ListLedgerEntriesRequest) (*ListLedgerEntriesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListLedgerEntries not implemented")
+}
+func (UnimplementedOrderServiceServer) GetSaleSummary(context.Context, *GetSaleSummaryRequest) (*GetSaleSummaryResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetSaleSummary not implemented")
 }
 func (UnimplementedOrderServiceServer) mustEmbedUnimplementedOrderServiceServer() {}
 func (UnimplementedOrderServiceServer) testEmbeddedByValue()                      {}
@@ -584,6 +642,42 @@ func _OrderService_RefundOrder_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _OrderService_ReleaseOrder_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReleaseOrderRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OrderServiceServer).ReleaseOrder(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OrderService_ReleaseOrder_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OrderServiceServer).ReleaseOrder(ctx, req.(*ReleaseOrderRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _OrderService_ExtendHold_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ExtendHoldRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OrderServiceServer).ExtendHold(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OrderService_ExtendHold_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OrderServiceServer).ExtendHold(ctx, req.(*ExtendHoldRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _OrderService_ReadSnapshot_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ReadSnapshotRequest)
 	if err := dec(in); err != nil {
@@ -685,6 +779,24 @@ func _OrderService_ListLedgerEntries_Handler(srv interface{}, ctx context.Contex
 	return interceptor(ctx, in, info, handler)
 }
 
+func _OrderService_GetSaleSummary_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetSaleSummaryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OrderServiceServer).GetSaleSummary(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OrderService_GetSaleSummary_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OrderServiceServer).GetSaleSummary(ctx, req.(*GetSaleSummaryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // OrderService_ServiceDesc is the grpc.ServiceDesc for OrderService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -729,6 +841,14 @@ var OrderService_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _OrderService_RefundOrder_Handler,
 		},
 		{
+			MethodName: "ReleaseOrder",
+			Handler:    _OrderService_ReleaseOrder_Handler,
+		},
+		{
+			MethodName: "ExtendHold",
+			Handler:    _OrderService_ExtendHold_Handler,
+		},
+		{
 			MethodName: "ReadSnapshot",
 			Handler:    _OrderService_ReadSnapshot_Handler,
 		},
@@ -747,6 +867,10 @@ var OrderService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListLedgerEntries",
 			Handler:    _OrderService_ListLedgerEntries_Handler,
+		},
+		{
+			MethodName: "GetSaleSummary",
+			Handler:    _OrderService_GetSaleSummary_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

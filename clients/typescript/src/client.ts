@@ -133,6 +133,19 @@ export class JorvikClient {
     return this.#invoke("write", orderMethods.refundOrder, request, options);
   }
 
+  /** Like `refundOrder`, for a held order. A later capture, cancellation or expiry covers the rest. */
+  releaseOrder(request: Input<api.ReleaseOrderRequest>, options?: CallOptions): Promise<api.ReleaseOrderResponse> {
+    return this.#invoke("write", orderMethods.releaseOrder, request, options);
+  }
+
+  /**
+   * Moves a held order's `expiresAt` to a later time, and leaves one that is as late already. An order that is not
+   * held, has no timeout or is past its `expiresAt` gives FAILED_PRECONDITION.
+   */
+  extendHold(request: Input<api.ExtendHoldRequest>, options?: CallOptions): Promise<api.ExtendHoldResponse> {
+    return this.#invoke("capture", orderMethods.extendHold, request, options);
+  }
+
   /** Reads up to 10,000 keys at one snapshot, and omits those that do not exist. */
   async readSnapshot(
     request: Input<api.ReadSnapshotRequest>,
@@ -182,6 +195,21 @@ export class JorvikClient {
   /** Like `listOrders`, for the adjustments, refunds, releases, blocks and changes of availability. */
   listLedgerEntries(request: Input<api.ListLedgerEntriesRequest> = {}, options?: CallOptions): Rows<api.LedgerEntry> {
     return this.#listChanges(orderMethods.listLedgerEntries, request, (page) => page.entries, options);
+  }
+
+  /** Returns the totals and all items of a sale at one snapshot. A large sale may need a longer `timeoutMs`. */
+  async getSaleSummary(
+    request: Input<api.GetSaleSummaryRequest>,
+    options?: CallOptions,
+  ): Promise<api.GetSaleSummaryResponse> {
+    const method = orderMethods.getSaleSummary;
+    const summary = await this.#invoke("read", method, request, options);
+    while (summary.nextPageToken !== "") {
+      const page = await this.#invoke("read", method, { ...request, pageToken: summary.nextPageToken }, options);
+      summary.items = summary.items.concat(page.items);
+      summary.nextPageToken = page.nextPageToken;
+    }
+    return summary;
   }
 
   listHolds(request: Input<api.ListHoldsRequest> = {}, options?: CallOptions): Rows<api.Hold> {

@@ -102,6 +102,21 @@ test("a shop's calls, with TLS and a token", async (t) => {
     assert.deepEqual([await readAt(placed.outcome.commitTs - 1n), await readAt(placed.outcome.commitTs)], [3n, 1n]);
   });
 
+  await t.test("a hold is extended and released in part", async () => {
+    await client.createItems([{ itemId: "bowl", stock: 2 }]);
+    await client.placeOrder({ ...createOrder("changed", "bowl", 2), holdTimeoutMs: 60_000, saleId: "week-1" });
+    const expiresAt = new Date(Date.now() + 3_600_000);
+    const extended = await client.extendHold({ orderId: "changed", expiresAt });
+    assert.equal(extended.order?.expiresAt?.seconds, BigInt(Math.floor(expiresAt.getTime() / 1000)));
+    const returnedLines = [{ itemId: "bowl", quantity: 1 }];
+    const released = await client.releaseOrder({ requestId: "release", orderId: "changed", amount: 50, returnedLines });
+    assert.deepEqual([released.order?.releasedAmount, (await client.getItem({ itemId: "bowl" })).stock], [50n, 1n]);
+    await client.cancelOrder("changed");
+    const { totals, items } = await client.getSaleSummary({ saleId: "week-1" });
+    assert.deepEqual([totals?.cancelledAmount, totals?.releasedAmount, items[0]?.cancelledUnits], [150n, 50n, 1n]);
+    await assert.rejects(client.extendHold({ orderId: "changed", expiresAt }), { code: Code.FAILED_PRECONDITION });
+  });
+
   await t.test("orders are rejected, aborted, cancelled, or free only if they say so", async () => {
     await client.createItems([{ itemId: "rug", stock: 1 }]);
     const soldOut = await client.placeOrder(createOrder("sold-out", "rug", 2));

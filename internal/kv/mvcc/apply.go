@@ -80,7 +80,9 @@ func (s *State) applyEffect(e *effect) {
 		s.flushCounters()
 		cell := s.active.add(e.key, e.number, e.value)
 		s.queueResidentCell(cell)
-		s.observeCell(cell)
+		if getValueKind(cell.Value) == cellVersion { // Only a restore writes a version this way.
+			s.observeVersion(cell.Key, skipVarint(cell.Value[1:]), keyspace.Timestamp(cell.Version))
+		}
 	case effectSetSafePoint:
 		s.safePoint = keyspace.Timestamp(e.number)
 	case effectCollect:
@@ -90,6 +92,11 @@ func (s *State) applyEffect(e *effect) {
 	case effectSetExpiryCursor:
 		s.expiryCursor = max(s.expiryCursor, keyspace.Timestamp(e.number))
 	}
+}
+
+func (s *State) observeVersion(key, value []byte, commitTS keyspace.Timestamp) {
+	s.observeExpiry(key, value, commitTS)
+	s.observeGroup(key, value, commitTS)
 }
 
 func (s *State) applyCommit(e *effect) {

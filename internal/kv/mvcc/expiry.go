@@ -26,26 +26,15 @@ func (s *expiryState) getSettledExpiry() keyspace.Timestamp {
 	return max(s.expiryCursor, max(s.minExpiry, 1)-1)
 }
 
-func (s *expiryState) observeExpiry(expiry keyspace.Timestamp) {
-	if s.maxExpiry == 0 {
-		s.minExpiry = expiry
-	}
-	s.minExpiry, s.maxExpiry = min(s.minExpiry, expiry), max(s.maxExpiry, expiry)
-}
-
-func (s *expiryState) observeVersion(key, value []byte, commitTS keyspace.Timestamp) {
+func (s *expiryState) observeExpiry(key, value []byte, commitTS keyspace.Timestamp) {
 	if s.GetExpiry == nil {
 		return
 	}
 	if expiry, isPending := s.GetExpiry(key, value, commitTS); isPending {
-		s.observeExpiry(expiry)
-	}
-}
-
-// observeCell takes a cell of any kind. Only a restore writes a version that way.
-func (s *expiryState) observeCell(cell storage.Cell) {
-	if expiry, isPending := getCellExpiry(s.GetExpiry, cell); isPending {
-		s.observeExpiry(expiry)
+		if s.maxExpiry == 0 {
+			s.minExpiry = expiry
+		}
+		s.minExpiry, s.maxExpiry = min(s.minExpiry, expiry), max(s.maxExpiry, expiry)
 	}
 }
 
@@ -73,7 +62,7 @@ func getFieldsExpiry(getExpiry kv.ExpiryFunc, key []byte, version uint64, value 
 	return getExpiry(key, skipVarint(value[1:]), keyspace.Timestamp(version))
 }
 
-// isOutsideWindow reports whether a scan by expiry leaves out cell, and with it every version of its key.
+// isOutsideWindow reports whether a scan by expiry leaves out cell.
 func (b *pageBuilder) isOutsideWindow(cell storage.Cell) bool {
 	filter := &b.bounds.Filter
 	expiry, _ := getCellExpiry(b.getExpiry, cell)

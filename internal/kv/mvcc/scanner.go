@@ -27,6 +27,9 @@ type Scanner struct {
 
 // NewScanner returns a Scanner of the first rows from start on.
 func (s *State) NewScanner(start []byte, bounds kv.ScanBounds) *Scanner {
+	if group := bounds.Filter.SummaryGroup; group != "" {
+		bounds.Filter.ChangedAfter = max(bounds.Filter.ChangedAfter, s.findGroupStart(group))
+	}
 	s.view.Retain()
 	scanner := &Scanner{
 		keys: s.keys, buffers: [2]records{s.active.records, s.frozen.records}, view: s.view, expiryState: s.expiryState,

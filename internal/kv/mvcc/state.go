@@ -13,7 +13,8 @@ import (
 const (
 	stateFormatWithoutExpiry = 1
 	stateFormatWithExpiry    = 2
-	stateFormat              = 3
+	stateFormatWithoutGroups = 3
+	stateFormat              = 4
 )
 
 // State is a shard's applied state. It is not safe for concurrent use.
@@ -29,6 +30,7 @@ type State struct {
 	// sealTS is that of the last Evaluator.Seal.
 	sealTS keyspace.Timestamp
 	expiryState
+	groupIndex
 
 	// Cells are in active, frozen and view, from newest to oldest.
 	active, frozen *writeBuffer
@@ -48,6 +50,7 @@ type State struct {
 // An empty record is a new shard, and a malformed one is storage.ErrCorrupt.
 func OpenState(keys keyspace.Range, record []byte, view storage.View) (*State, error) {
 	s := &State{keys: keys, active: newWriteBuffer(0), frozen: newWriteBuffer(0), view: view}
+	s.firstCommits = map[uint64]keyspace.Timestamp{}
 	if len(record) == 0 {
 		return s, nil
 	}
@@ -72,9 +75,12 @@ func (s *State) decodeRecord(record []byte) error {
 	if format >= stateFormatWithExpiry {
 		s.expiryCursor, s.maxExpiry = keyspace.Timestamp(reader.Uint64()), keyspace.Timestamp(reader.Uint64())
 	}
-	if format == stateFormat {
+	if format >= stateFormatWithoutGroups {
 		s.checkpointID, s.sealTS = CheckpointID(reader.Uint64()), keyspace.Timestamp(reader.Uint64())
 		s.minExpiry = keyspace.Timestamp(reader.Uint64())
+	}
+	if s.hasUnindexedVersions = true; format == stateFormat {
+		s.decodeGroups(&reader)
 	}
 	s.decodeLocks(&reader, format)
 	if err := reader.Err(); err != nil {
@@ -89,7 +95,7 @@ func (s *State) decodeLocks(reader *wire.Reader, format byte) {
 	for reader.Len() > 0 {
 		var slot kv.LockSlot
 		var stored storedLock
-		if format == stateFormat {
+		if format >= stateFormatWithoutGroups {
 			slot = readDifference(reader, &previous.slot)
 			stored.decode(reader, &previous)
 		} else {
@@ -110,7 +116,7 @@ func (s *State) encodeRecord() []byte {
 		record.locks = wire.AppendUint64(record.locks, timestamp)
 	}
 	record.locks = wire.AppendUint64(wire.AppendUint64(record.locks, s.checkpointID), s.sealTS)
-	record.locks = wire.AppendUint64(record.locks, s.minExpiry)
+	record.locks = s.appendGroups(wire.AppendUint64(record.locks, s.minExpiry))
 	for slot, lock := range s.locks.all() {
 		record.addLock(slot, &lock.Attempt, lock.mutation)
 	}

@@ -188,8 +188,8 @@ func (l *leader) executeScan(queue *scanQueue, r *read) {
 	queue.runningCount++
 	l.runRead(func() (err error) {
 		reply.Value, reply.CommitTS, err = scanner.Scan(r.StartTS)
-		if seed := r.bounds.Filter.SummarySeed; seed != 0 && err == nil {
-			reply.Value, err = summarizePage(reply.Value, seed, l.machine.service.config.SummarizeRows)
+		if filter := &r.bounds.Filter; (filter.SummarySeed != 0 || filter.SummaryGroup != "") && err == nil {
+			reply.Value, err = l.machine.service.summarizePage(reply.Value, filter)
 		}
 		return err
 	}, func(replies *outbox) {

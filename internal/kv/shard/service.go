@@ -38,6 +38,8 @@ type Config struct {
 	Oracle   Oracle
 	// SummarizeRows is required for scans with a SummarySeed.
 	SummarizeRows kv.SummaryFunc
+	// Grouping is required for scans with a SummaryGroup.
+	Grouping kv.Grouping
 	// GetResidency, if set, selects the rows of a table that stay in memory, or returns nil for none. They take
 	// within ResidentBudget, and Loop runs the timers that outlive a replica.
 	GetResidency   func(keyspace.Table) kv.ResidencyFunc
@@ -77,7 +79,7 @@ func (s *Service) OpenMachine(group replica.Group, record []byte, view storage.V
 	if err != nil {
 		return nil, err
 	}
-	state.GetExpiry = s.config.GetExpiry
+	state.GetExpiry, state.GetGroup = s.config.GetExpiry, s.config.Grouping.GetGroup
 	m := &machine{State: state, service: s, group: group, loop: group.Loop(), id: descriptor.ID, keys: descriptor.Range}
 	m.searchingClients = searchingClients{}
 	s.mutex.Lock()

@@ -2,13 +2,19 @@ package shard
 
 import "github.com/jorvik-market/jorvik/internal/kv"
 
-// summarizePage returns the encoded page that a scan with seed as its ScanFilter.SummarySeed has instead of encoded.
-func summarizePage(encoded []byte, seed uint64, summarize kv.SummaryFunc) ([]byte, error) {
+// summarizePage returns the encoded page that a scan with a SummarySeed or a SummaryGroup has instead of encoded.
+func (s *Service) summarizePage(encoded []byte, filter *kv.ScanFilter) ([]byte, error) {
 	page, err := kv.DecodePage(encoded)
 	if err != nil || len(page.Rows) == 0 {
 		return encoded, err
 	}
-	summary, rowCount := summarize(seed, page.Rows)
+	var summary []byte
+	var rowCount int
+	if filter.SummaryGroup != "" {
+		summary, rowCount = s.config.Grouping.Summarize(filter.SummaryGroup, page.Rows)
+	} else {
+		summary, rowCount = s.config.SummarizeRows(filter.SummarySeed, page.Rows)
+	}
 	if rowCount < len(page.Rows) {
 		page.Resume = page.Rows[rowCount].Key
 	}

@@ -97,5 +97,5 @@ type BoundCollector interface {
 // PurchaseEntry is a line of a held or captured order that has a limit.
 type PurchaseEntry struct{ Quantity, Limit int64 }
 
-// RefundEntry is a refunded order with the hash of its totals or, without OrderID, a refund's record.
+// RefundEntry is an order with the hash of the sums of its refunds, or of its releases. Without OrderID it is the record of one.
 type RefundEntry struct{ OrderID, ContentsHash string }

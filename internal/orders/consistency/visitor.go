@@ -77,20 +77,23 @@ func (v *Visitor) VisitHold(hold *jorvikv1.Hold) {
 // VisitOrder takes a listed order.
 func (v *Visitor) VisitOrder(order *jorvikv1.Order) {
 	v.Counts.Orders++
-	v.addHoldTerm(Left, order.ShopperId, order.OrderId, order.Amount, order.State)
+	v.addHoldTerm(Left, order.ShopperId, order.OrderId, order.GetUnreleasedAmount(), order.State)
 	if HasTimelyState(order) == order.IsCapturedLate || order.IsCapturedLate && order.State != jorvikv1.OrderState_ORDER_STATE_CAPTURED {
 		v.Violations.Add("order %q became %s at %d, which its expires_at {%v} does not allow", order.OrderId, order.State, order.StateCommitTs, order.ExpiresAt)
+	}
+	if order.OriginalExpiresAt != nil && !keyspace.Timestamp(order.ExtensionCommitTs).Time().Before(order.ExpiresAt.AsTime()) {
+		v.Violations.Add("order %q was extended at %d, after its expires_at {%v}", order.OrderId, order.ExtensionCommitTs, order.ExpiresAt)
 	}
 	if order.CouponCode != "" {
 		v.addTerm(relationCoupon, Left, 1, order.CouponCode, order.OrderId)
 	}
-	v.visitRefunds(order)
+	v.visitReturns(order)
 	for _, line := range order.Lines {
 		if line.Quantity < 1 {
 			v.Violations.Add("order %q has quantity %d of item %q", order.OrderId, line.Quantity, line.ItemId)
 		}
 		if !order.State.IsReleased() {
-			v.addTerm(relationStock, Right, line.Quantity, line.ItemId)
+			v.addTerm(relationStock, Right, order.GetUnreleasedQuantity(line), line.ItemId)
 			v.visitPurchase(order, line)
 		}
 	}
@@ -100,31 +103,47 @@ func (v *Visitor) visitPurchase(order *jorvikv1.Order, line *jorvikv1.OrderLine)
 	if line.PerShopperLimit == 0 {
 		return
 	}
-	quantity := line.Quantity - jorvikv1.GetReturnedQuantity(order.ReturnedLines, line.ItemId)
+	quantity := order.GetUnreleasedQuantity(line) - jorvikv1.GetReturnedQuantity(order.ReturnedLines, line.ItemId)
 	v.addTerm(relationPurchase, Right, quantity, order.ShopperId, order.SaleId, line.ItemId)
 	if v.Bounds != nil {
 		v.Bounds.AddPurchase(string(v.key), PurchaseEntry{quantity, line.PerShopperLimit})
 	}
 }
 
-func (v *Visitor) visitRefunds(order *jorvikv1.Order) {
-	if order.RefundedAmount == 0 && len(order.ReturnedLines) == 0 {
+// visitReturns checks the releases and refunds of order. Its hold and its lines' terms already lack the releases.
+func (v *Visitor) visitReturns(order *jorvikv1.Order) {
+	hasRefunds := v.addReturnEntry(order, order.RefundCommitTs, order.RefundedAmount, order.ReturnedLines)
+	if !v.addReturnEntry(order, order.ReleaseCommitTs, order.ReleasedAmount, order.ReleasedLines) && !hasRefunds {
 		return
 	}
-	if v.Bounds != nil {
-		hash := schema.HashRefundTotals(order)
-		v.Bounds.AddRefund(keyspace.Timestamp(order.RefundCommitTs), RefundEntry{order.OrderId, string(hash[:])})
+	isWithin := func(released, refunded, whole int64) bool {
+		return 0 <= released && released <= whole && 0 <= refunded && refunded <= whole-released
 	}
-	isWithinOrder := order.State == jorvikv1.OrderState_ORDER_STATE_CAPTURED && 0 <= order.RefundedAmount && order.RefundedAmount <= order.Amount
+	isWithinOrder := isWithin(order.ReleasedAmount, order.RefundedAmount, order.Amount)
 	v.addTerm(relationFunds, Right, -order.RefundedAmount, order.ShopperId)
 	for _, line := range order.Lines {
-		quantity := jorvikv1.GetReturnedQuantity(order.ReturnedLines, line.ItemId)
-		isWithinOrder = isWithinOrder && 0 <= quantity && quantity <= line.Quantity
-		v.addTerm(relationStock, Right, -quantity, line.ItemId)
+		refunded := jorvikv1.GetReturnedQuantity(order.ReturnedLines, line.ItemId)
+		isWithinOrder = isWithinOrder && isWithin(jorvikv1.GetReturnedQuantity(order.ReleasedLines, line.ItemId), refunded, line.Quantity)
+		v.addTerm(relationStock, Right, -refunded, line.ItemId)
+	}
+	if hasRefunds && order.State != schema.StateCaptured {
+		v.Violations.Add("order %q is not captured, but has refunds", order.OrderId)
 	}
 	if !isWithinOrder {
-		v.Violations.Add("order %q is not captured, or its refunds exceed it", order.OrderId)
+		v.Violations.Add("the releases and refunds of order %q exceed it", order.OrderId)
 	}
+}
+
+// addReturnEntry takes the sums of the releases or of the refunds of order, and reports whether there are any.
+func (v *Visitor) addReturnEntry(order *jorvikv1.Order, commitTS uint64, amount int64, lines []*jorvikv1.ReturnedLine) bool {
+	if amount == 0 && len(lines) == 0 {
+		return false
+	}
+	if v.Bounds != nil {
+		hash := schema.HashReturnContents(order.OrderId, amount, lines)
+		v.Bounds.AddRefund(keyspace.Timestamp(commitTS), RefundEntry{order.OrderId, string(hash[:])})
+	}
+	return true
 }
 
 // HasTimelyState reports whether a capture precedes the order's expires_at, and an expiry does not.

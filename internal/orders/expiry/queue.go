@@ -36,7 +36,8 @@ const (
 )
 
 var (
-	pathExpiryRetried = coverage.NewPath("expiry_retried")
+	pathExpiryRetried  = coverage.NewPath("expiry_retried")
+	pathExpiryExtended = coverage.NewPath("expiry_met_extension")
 
 	expiryDelay = metrics.Server.NewHistogram(prometheus.HistogramOpts{
 		Name:    "jorvik_expiry_delay_seconds",
@@ -175,10 +176,10 @@ func (e *shardExpiry) startBatch(slot *expirySlot, maxKeyCount int) int {
 }
 
 // submitExpiries expires the orders that are due at the read's snapshot. The commit_ts of a classic transaction is later
-// still, and its condition fails if a capture or a cancellation has replaced the record.
+// still, and its condition fails if another change has replaced the record.
 func (b *expiryBatch) submitExpiries(read txn.ReadResult) {
 	transactions := make([]txn.Transaction, 0, len(b.keys))
-	keys, mutations, buffer := schema.Arena{Buffer: b.spareKeys[:0]}, b.spareMutations[:0], new(schema.OrderBuffer)
+	keys, mutations, buffer := schema.Arena{Buffer: b.spareKeys[:0]}, b.spareMutations[:0], &schema.OrderBuffer{OmitsMetadata: true}
 	for index, key := range b.keys {
 		handler := &b.expiries[index]
 		if handler.batch, handler.key = b, key; read.Err != nil {
@@ -200,6 +201,10 @@ func (b *expiryBatch) submitExpiries(read txn.ReadResult) {
 				Class:     txn.ClassBackground,
 				Handler:   handler,
 			})
+			continue
+		} else if expiry >= b.slot.dueAt {
+			// The key was queued under an earlier deadline. The scans queue the extension, as they do a placement (S42).
+			pathExpiryExtended.Record()
 			continue
 		}
 		handler.enqueueRetry()

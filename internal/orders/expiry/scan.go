@@ -47,7 +47,7 @@ var (
 )
 
 // shardExpiry expires the holds of one range. It queues those that fall due before a horizon, which is as far ahead
-// as the queue's limit allows, and finds them with two scans: one follows new and finished orders, and one loads the
+// as the queue's limit allows, and finds them with two scans: one follows new and changed orders, and one loads the
 // stored orders whenever the horizon passes a deadline. So its memory is bounded whatever the hold timeout.
 type shardExpiry struct {
 	*Expirer
@@ -57,11 +57,11 @@ type shardExpiry struct {
 	now      keyspace.Timestamp
 	tickedAt time.Duration
 
-	// Every held order that was placed by followedTS and falls due by loadedHorizon is queued.
+	// Every held order that last changed by followedTS and falls due by loadedHorizon is queued.
 	followedTS, loadedHorizon keyspace.Timestamp
 	// horizon is above loadedHorizon while load runs.
 	horizon keyspace.Timestamp
-	// nextExpiry is a lower bound on the expiries above horizon, of the orders placed by followedTS.
+	// nextExpiry is a lower bound on the expiries above horizon, of the versions up to followedTS.
 	// It spares the loads of empty windows.
 	nextExpiry   keyspace.Timestamp
 	follow, load expiryScan
@@ -256,7 +256,7 @@ func (e *shardExpiry) scanPage(scan *expiryScan, part *scanPart, usage *expiryUs
 			switch expiry, isHeld := schema.GetExpiry(row.Key, row.Value, row.CommitTS); {
 			case !isHeld:
 				e.removeFinished(row.Key, expiry)
-			case row.CommitTS <= e.suspendedTS:
+			case e.suspendedTS != 0 && schema.GetPlacementTS(row) <= e.suspendedTS:
 				e.minSuspendedExpiry = min(cmp.Or(e.minSuspendedExpiry, expiry), expiry)
 			case expiry <= e.horizon || scan == &e.reload: // The horizon may have been lowered since the request.
 				e.enqueue(row.Key, expiry, max(expiry, e.now), usage)
@@ -296,7 +296,7 @@ func (e *shardExpiry) lowerHorizon() {
 	}
 }
 
-// sendCursor records the progress in the shard. An order that is placed after followedTS also falls due after it.
+// sendCursor records the progress in the shard. An order that is placed or extended after followedTS also falls due after it.
 func (e *shardExpiry) sendCursor() {
 	cursor := min(e.followedTS, e.loadedHorizon)
 	for _, slot := range e.slots {

@@ -3,8 +3,8 @@
 // gives it. The functions do no I/O, and do not depend on how a transaction is run.
 //
 // Invariants at every snapshot:
-//   - An item's stock plus its held and captured units equals initial plus adjusted. The stock
-//     counter is negative only after an adjustment that allows a shortfall.
+//   - An item's stock plus its held and captured units, less releases and refunds, equals initial plus
+//     adjusted. The stock counter is negative only after an adjustment that allows a shortfall.
 //     So does an account's balance plus its held and captured amounts. Only
 //     creation writes initial, only adjustments write adjusted, and their sum
 //     fits an int64, so returning stock or funds cannot overflow.

@@ -1,7 +1,13 @@
 package rules
 
 import (
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/orders/schema"
 )
@@ -33,15 +39,15 @@ func appendFinalChange(
 ) []kv.Mutation {
 	mutations = append(mutations, kv.Mutation{Kind: kv.CompareAndPut, Key: held.Key, Expected: held.Value, Value: record})
 	// The hold's versions may commit in either order. The primary orders their timestamps.
-	hold := a.Commit(schema.AppendHold(a.Buffer, order.ShopperId, order.Amount, record))
+	hold := a.Commit(schema.AppendHold(a.Buffer, order.ShopperId, order.GetUnreleasedAmount(), record))
 	if !target.IsReleased() {
 		return append(mutations, kv.Mutation{Kind: kv.InsertDependent, Key: a.BuildHoldKey(order.ShopperId, order.OrderId), Value: hold})
 	}
-	balance := newAddition(a.BuildKey(schema.TableShopper, order.ShopperId), order.Amount)
+	balance := newAddition(a.BuildKey(schema.TableShopper, order.ShopperId), order.GetUnreleasedAmount())
 	balance.Value = hold
 	mutations = append(mutations, balance)
 	for _, line := range order.Lines {
-		mutations = appendLineReturn(mutations, a, order, line, line.Quantity)
+		mutations = appendLineReturn(mutations, a, order, line, order.GetUnreleasedQuantity(line))
 	}
 	return mutations
 }
@@ -61,6 +67,9 @@ func appendLineReturn(
 	line *jorvikv1.OrderLine,
 	quantity int64,
 ) []kv.Mutation {
+	if quantity == 0 {
+		return mutations
+	}
 	mutations = append(mutations, newAddition(a.BuildKey(schema.TableStock, line.ItemId), quantity))
 	if line.PerShopperLimit == 0 {
 		return mutations
@@ -69,4 +78,26 @@ func appendLineReturn(
 	return append(mutations, kv.Mutation{
 		Kind: kv.AddOrCreate, Key: a.BuildPurchasedKey(order.ShopperId, order.SaleId, line.ItemId), Delta: -quantity,
 	})
+}
+
+// IsDue reports whether snapshotTS has reached the order's expires_at. If the order is held at that
+// snapshot, no extension and no timely capture can commit any more (S42).
+func IsDue(order *jorvikv1.Order, snapshotTS keyspace.Timestamp) bool {
+	return order.ExpiresAt != nil && !snapshotTS.Time().Before(order.ExpiresAt.AsTime())
+}
+
+// NewTimeoutError refuses a call on a held order that IsDue.
+func NewTimeoutError(order *jorvikv1.Order) error {
+	expiresAt := order.ExpiresAt.AsTime().Format(time.RFC3339Nano)
+	return status.Errorf(codes.FailedPrecondition, "the hold of order_id %q timed out at %s", order.OrderId, expiresAt)
+}
+
+// NewFinalStateError refuses a call that needs a held order.
+func NewFinalStateError(order *jorvikv1.Order) error {
+	return status.Errorf(codes.FailedPrecondition, "order_id %q is already in state %s", order.OrderId, order.State)
+}
+
+// NewUncommittedError refuses a call that needs a committed order.
+func NewUncommittedError(orderID string) error {
+	return status.Errorf(codes.NotFound, "order_id %q has not committed", orderID)
 }

@@ -2,10 +2,8 @@ package schema
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"math"
 
-	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
@@ -17,6 +15,7 @@ type InternalRowVisitor interface {
 	VisitAdjustmentSum(table keyspace.Table, identifier string, sum int64)
 	VisitAdjustment(table keyspace.Table, identifier string, delta int64, allowsShortfall bool)
 	VisitPurchaseCount(shopperID, saleID, itemID string, count int64)
+	// VisitRefund also takes a release.
 	VisitRefund(commitTS keyspace.Timestamp, contentsHash []byte)
 	// VisitCopiedRecord takes a record in TableOrder that says that it has a copy, or such a copy in TableShopper.
 	VisitCopiedRecord(table keyspace.Table, orderID string, commitTS keyspace.Timestamp, record []byte)
@@ -78,7 +77,7 @@ func visitRequestRecord(row kv.Row, visitor InternalRowVisitor) error {
 	switch entry, err := decodeRequestRecord(row); {
 	case err != nil:
 		return err
-	case tag == TagRefund:
+	case tag == TagRefund || tag == TagRelease:
 		visitor.VisitRefund(row.CommitTS, record[1:])
 	case entry.ItemId != "":
 		visitor.VisitAdjustment(TableStock, entry.ItemId, entry.Delta, entry.AllowShortfall)
@@ -86,13 +85,6 @@ func visitRequestRecord(row kv.Row, visitor InternalRowVisitor) error {
 		visitor.VisitAdjustment(TableShopper, entry.ShopperId, entry.Delta, false)
 	}
 	return nil
-}
-
-// HashRefundTotals returns the contents hash of a single refund that has all the refunds of order.
-func HashRefundTotals(order *jorvikv1.Order) [sha256.Size]byte {
-	return HashRefundContents(
-		&jorvikv1.RefundOrderRequest{OrderId: order.OrderId, Amount: order.RefundedAmount, ReturnedLines: order.ReturnedLines},
-	)
 }
 
 // IsStorableRow reports whether row's key is one that calls can reach, and whether they can
@@ -128,7 +120,7 @@ func IsStorableRow(row kv.Row) bool {
 	case table == TableAdjustment && tag == TagEntry && row.Kind == kv.RowValue:
 		_, err = decodeEntryRow(row)
 	case table == TableAdjustment:
-		return row.Kind != kv.RowCounter && (tag == TagNone || tag == TagRefund && len(row.Key) == len(untaggedKey)+1)
+		return row.Kind != kv.RowCounter && (tag == TagNone || (tag == TagRefund || tag == TagRelease) && len(row.Key) == len(untaggedKey)+1)
 	default:
 		return tag == TagNone && table == TableCoupon && row.Kind == kv.RowValue
 	}

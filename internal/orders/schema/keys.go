@@ -54,8 +54,8 @@ const (
 	TagHold                    // Value, followed by the order ID.
 	TagPurchased               // Counter, followed by the sale ID, 0x00 and the item ID.
 	TagRefund                  // Value or fence, in TableAdjustment: the result of a refund.
-	_
-	TagEntry // Value, in TableAdjustment: a ledger entry of the order, shopper or item.
+	TagRelease                 // The same for a release.
+	TagEntry                   // Value, in TableAdjustment: a ledger entry of the order, shopper or item.
 )
 
 // An Add of a balance writes the hold as its dependent key. This index is out of range unless the tags are equal.

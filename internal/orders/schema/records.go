@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"math"
 	"time"
 	"unsafe"
@@ -16,11 +17,13 @@ import (
 
 // Stored values. Strings have a length prefix and integers are varints.
 //
-//	order:   state and flags, [commit_ts of the placement, unless held],
-//	         [hold timeout], [options], [refunds], [metadata], shopper ID,
-//	         coupon code, sale ID, amount, (item ID, quantity, limit, [amount])...
-//	metadata: length, (key, value)..., sorted by key
+//	order:   state and flags, [commit_ts of the last held version, unless held], [hold timeout], [options],
+//	         [commit_ts of the placement], [extension], [releases], [refunds], [metadata],
+//	         shopper ID, coupon code, sale ID, amount, (item ID, quantity, limit, [amount])...
+//	extension: commit_ts of the latest, nanoseconds in all
+//	releases: length, commit_ts of the latest, amount, the returned quantity of each line
 //	refunds: length, commit_ts of the capture, amount, the returned quantity of each line
+//	metadata: length, (key, value)..., sorted by key
 //	coupon:  the ID of the order that redeemed it, without a prefix, or kv.ClosedValue, or nothing
 //	initial: the starting stock or balance
 
@@ -46,7 +49,11 @@ const (
 
 	optionHasLineAmounts = 0x01
 	optionHasMetadata    = 0x02
-	knownOptions         = optionHasLineAmounts | optionHasMetadata
+	optionIsExtended     = 0x04
+	optionHasReleases    = 0x08
+	// With heldChangeOptions the last held version is not the placement's.
+	heldChangeOptions = optionIsExtended | optionHasReleases
+	knownOptions      = optionHasLineAmounts | optionHasMetadata | heldChangeOptions
 )
 
 // AppendFinalRecord appends the record that replaces held after a capture, a
@@ -56,61 +63,83 @@ func AppendFinalRecord(buffer []byte, held kv.Row, state jorvikv1.OrderState) []
 	return append(buffer, held.Value[1:]...)
 }
 
-// EncodeRefundedRecord returns the record that replaces captured, with the refunds of order.
-func EncodeRefundedRecord(captured []byte, order *jorvikv1.Order) []byte {
-	refunds := wire.AppendUvarint(wire.AppendUint64(nil, order.StateCommitTs), uint64(order.RefundedAmount))
-	for _, line := range order.Lines {
-		refunds = wire.AppendUvarint(refunds, uint64(jorvikv1.GetReturnedQuantity(order.ReturnedLines, line.ItemId)))
-	}
-	reader := wire.NewReader(captured)
-	readRecordHead(&reader, 0)
-	record := append([]byte{captured[0] | flagHasRefunds | flagIsCopied}, captured[1:len(captured)-reader.Len()]...)
-	if captured[0]&flagHasRefunds != 0 {
-		reader.Bytes()
-	}
-	return append(wire.AppendBytes(record, refunds), reader.Rest()...)
-}
-
-// decodeRefunds completes order, whose latest change is a refund, and reports whether refunds are well formed.
-func decodeRefunds(order *jorvikv1.Order, refunds []byte) bool {
-	reader := wire.NewReader(refunds)
-	order.RefundCommitTs, order.StateCommitTs = order.StateCommitTs, reader.Uint64()
-	order.RefundedAmount = int64(reader.Uvarint())
-	for _, line := range order.Lines {
-		if quantity := int64(reader.Uvarint()); quantity != 0 {
-			order.ReturnedLines = append(order.ReturnedLines, &jorvikv1.ReturnedLine{ItemId: line.ItemId, Quantity: quantity})
-		}
-	}
-	return reader.Err() == nil && reader.Len() == 0 && order.State == StateCaptured
-}
-
-// recordHead is what precedes the refunds in a record.
+// recordHead is what precedes the metadata in a record: everything that can change.
 type recordHead struct {
 	flags, options byte
 	state          jorvikv1.OrderState
-	// expiry is zero without a timeout.
-	placementTS, expiry keyspace.Timestamp
+	// heldTS is the commit_ts of the last version that was held.
+	placementTS, heldTS, extensionTS keyspace.Timestamp
+	timeout, extension               time.Duration
+	releases, refunds                []byte
 }
 
-// readRecordHead reads the version that committed at versionTS.
-func readRecordHead(reader *wire.Reader, versionTS keyspace.Timestamp) (head recordHead) {
-	head.flags, head.placementTS = reader.Byte(), versionTS
-	if head.state = parseState(head.flags&stateMask, reader); head.state != StateHeld {
-		head.placementTS = keyspace.Timestamp(reader.Uint64())
+// read takes the version that committed at versionTS.
+func (h *recordHead) read(reader *wire.Reader, versionTS keyspace.Timestamp) {
+	h.flags, h.heldTS = reader.Byte(), versionTS
+	if h.state = parseState(h.flags&stateMask, reader); h.state != StateHeld {
+		h.heldTS = keyspace.Timestamp(reader.Uint64())
 	}
-	if head.flags&flagHasTimeout != 0 {
+	if h.placementTS = h.heldTS; h.flags&flagHasTimeout != 0 {
 		timeoutMs := reader.Uvarint()
-		if timeoutMs == 0 || timeoutMs > math.MaxUint32 {
-			reader.Fail()
-		}
-		head.expiry = keyspace.NewTimestamp(head.placementTS.Time().Add(time.Duration(timeoutMs) * time.Millisecond))
-	}
-	if head.flags&flagHasOptions != 0 {
-		if head.options = reader.Byte(); head.options&^knownOptions != 0 {
+		if h.timeout = time.Duration(timeoutMs) * time.Millisecond; timeoutMs == 0 || timeoutMs > math.MaxUint32 {
 			reader.Fail()
 		}
 	}
-	return head
+	if h.flags&flagHasOptions != 0 {
+		h.readOptions(reader)
+	}
+	if h.flags&flagHasRefunds != 0 {
+		h.refunds = reader.Bytes()
+	}
+}
+
+func (h *recordHead) readOptions(reader *wire.Reader) {
+	if h.options = reader.Byte(); h.options&^knownOptions != 0 {
+		reader.Fail()
+	}
+	if h.options&heldChangeOptions != 0 {
+		h.placementTS = keyspace.Timestamp(reader.Uint64())
+	}
+	if h.options&optionIsExtended != 0 {
+		h.extensionTS, h.extension = cmp.Or(keyspace.Timestamp(reader.Uint64()), h.heldTS), time.Duration(reader.Uvarint())
+		if h.timeout == 0 || h.extension <= 0 || h.extension > MaxHoldDuration {
+			reader.Fail()
+		}
+	}
+	if h.options&optionHasReleases != 0 {
+		h.releases = reader.Bytes()
+	}
+}
+
+// getExpiry returns the first timestamp that is not before expires_at, or zero without a timeout.
+func (h *recordHead) getExpiry() keyspace.Timestamp {
+	if h.timeout == 0 {
+		return 0
+	}
+	return keyspace.NewTimestamp(h.placementTS.Time().Add(h.timeout + h.extension + time.Millisecond - 1))
+}
+
+// GetPlacementTS returns the commit_ts with which the order in row was placed.
+func GetPlacementTS(row kv.Row) keyspace.Timestamp {
+	var head recordHead
+	reader := wire.NewReader(row.Value)
+	head.read(&reader, row.CommitTS)
+	return head.placementTS
+}
+
+// GetSaleID returns the sale ID of an order as a part of its record, and nothing for another key.
+func GetSaleID(key, record []byte) []byte {
+	if keyspace.Table(key[0]) != TableOrder {
+		return nil
+	}
+	var head recordHead
+	reader := wire.NewReader(record)
+	if head.read(&reader, 0); head.options&optionHasMetadata != 0 {
+		reader.Bytes()
+	}
+	reader.Bytes() // The shopper ID.
+	reader.Bytes() // The coupon code.
+	return reader.Bytes()
 }
 
 // GetExpiry is the kv.ExpiryFunc of the cluster: an order falls due at the first timestamp of its
@@ -119,9 +148,10 @@ func GetExpiry(key, value []byte, commitTS keyspace.Timestamp) (expiry keyspace.
 	if keyspace.Table(key[0]) != TableOrder || len(value) == 0 || value[0]&flagHasTimeout == 0 {
 		return 0, false
 	}
+	var head recordHead
 	reader := wire.NewReader(value)
-	head := readRecordHead(&reader, commitTS)
-	return head.expiry, head.state == StateHeld
+	head.read(&reader, commitTS)
+	return head.getExpiry(), head.state == StateHeld
 }
 
 // GetCaptureDeadline returns the lowest commit_ts at which a capture may not write record, which is that of
@@ -130,8 +160,10 @@ func GetCaptureDeadline(record []byte) keyspace.Timestamp {
 	if len(record) == 0 || record[0]&^(flagHasOptions|flagIsCopied) != byte(StateCaptured)|flagHasTimeout {
 		return 0
 	}
+	var head recordHead
 	reader := wire.NewReader(record)
-	return readRecordHead(&reader, 0).expiry
+	head.read(&reader, 0)
+	return head.getExpiry()
 }
 
 // DecodeOrder decodes the version of an order record that committed at versionTS.
@@ -142,15 +174,16 @@ func DecodeOrder(orderID string, record []byte, versionTS keyspace.Timestamp) (*
 // OrderBuffer is the memory of one decoded order at a time. An order with one line needs only its strings besides.
 type OrderBuffer struct {
 	// Record is a copy of the record, of which the strings of order are parts.
-	Record              string
+	Record string
+	// OmitsMetadata leaves the order's Metadata nil.
+	OmitsMetadata       bool
 	order               jorvikv1.Order
 	placedAt, expiresAt timestamppb.Timestamp
 	firstLine           jorvikv1.OrderLine
 	firstLinePointer    [1]*jorvikv1.OrderLine
 }
 
-func setTime(message *timestamppb.Timestamp, timestamp keyspace.Timestamp) *timestamppb.Timestamp {
-	moment := timestamp.Time()
+func setTime(message *timestamppb.Timestamp, moment time.Time) *timestamppb.Timestamp {
 	message.Seconds, message.Nanos = moment.Unix(), int32(moment.Nanosecond())
 	return message
 }
@@ -170,22 +203,25 @@ func (b *OrderBuffer) DecodeText(orderID, text string, versionTS keyspace.Timest
 		end := len(record) - reader.Len()
 		return text[end-size : end]
 	}
-	head := readRecordHead(&reader, versionTS)
-	state, commitTS, expiry := head.state, head.placementTS, head.expiry
-	*order = jorvikv1.Order{OrderId: orderID, State: state, CommitTs: uint64(commitTS), PlacedAt: setTime(&b.placedAt, commitTS)}
-	if state != StateHeld {
+	var head recordHead
+	head.read(&reader, versionTS)
+	placedAt := head.placementTS.Time()
+	*order = jorvikv1.Order{
+		OrderId: orderID, State: head.state, CommitTs: uint64(head.placementTS), PlacedAt: setTime(&b.placedAt, placedAt),
+		IsCapturedLate: head.flags&flagIsCapturedLate != 0,
+	}
+	if head.state != StateHeld {
 		order.StateCommitTs = uint64(versionTS)
 	}
-	if expiry != 0 {
-		order.ExpiresAt = setTime(&b.expiresAt, expiry)
+	if head.timeout != 0 {
+		order.ExpiresAt = setTime(&b.expiresAt, placedAt.Add(head.timeout+head.extension))
 	}
-	var refunds []byte
-	order.IsCapturedLate = len(record) > 0 && record[0]&flagIsCapturedLate != 0
-	hasRefunds := len(record) > 0 && record[0]&flagHasRefunds != 0
-	if hasRefunds {
-		refunds = reader.Bytes()
+	if head.extension != 0 {
+		order.ExtensionCommitTs, order.OriginalExpiresAt = uint64(head.extensionTS), timestamppb.New(placedAt.Add(head.timeout))
 	}
-	if head.options&optionHasMetadata != 0 {
+	if hasMetadata := head.options&optionHasMetadata != 0; hasMetadata && b.OmitsMetadata {
+		reader.Bytes()
+	} else if hasMetadata {
 		order.Metadata = map[string]string{}
 		for size := reader.Uvarint(); size > 0 && reader.Err() == nil; {
 			unreadSize, key := reader.Len(), readString()
@@ -206,7 +242,7 @@ func (b *OrderBuffer) DecodeText(orderID, text string, versionTS keyspace.Timest
 		}
 		order.Lines = append(order.Lines, line)
 	}
-	if reader.Err() != nil || len(order.Lines) == 0 || hasRefunds && !decodeRefunds(order, refunds) {
+	if reader.Err() != nil || len(order.Lines) == 0 || !head.decodeReturns(order) {
 		return nil, apierror.NewCorruptionError("order record", orderID)
 	}
 	return order, nil

@@ -33,27 +33,27 @@ func EncodeAdjustment(result AdjustmentResult, table keyspace.Table, identifier 
 	return append(wire.AppendVarint([]byte{byte(result), target}, delta), identifier...)
 }
 
-// RefundResult is the first byte of a refund's record or fence. A hash of the request's contents follows.
-type RefundResult byte
+// ReturnResult is the first byte of the record or fence of a refund or a release. A hash of the request's contents follows.
+type ReturnResult byte
 
-// The results of a refund.
+// The results of a refund or a release.
 const (
-	RefundApplied RefundResult = iota
-	RefundOrderNotFound
-	RefundOrderNotCaptured
-	RefundExceedsOrder
+	ReturnApplied ReturnResult = iota
+	ReturnOrderNotFound
+	ReturnWrongState
+	ReturnExceedsOrder
 )
 
-// HashRefundContents ignores the order of the lines.
-func HashRefundContents(request *jorvikv1.RefundOrderRequest) [sha256.Size]byte {
-	contents := wire.AppendUvarint(wire.AppendBytes(nil, request.OrderId), uint64(request.Amount))
-	for _, line := range slices.SortedFunc(slices.Values(request.ReturnedLines), func(a, b *jorvikv1.ReturnedLine) int { return cmp.Compare(a.ItemId, b.ItemId) }) {
+// HashReturnContents ignores the order of the lines.
+func HashReturnContents(orderID string, amount int64, lines []*jorvikv1.ReturnedLine) [sha256.Size]byte {
+	contents := wire.AppendUvarint(wire.AppendBytes(nil, orderID), uint64(amount))
+	for _, line := range slices.SortedFunc(slices.Values(lines), func(a, b *jorvikv1.ReturnedLine) int { return cmp.Compare(a.ItemId, b.ItemId) }) {
 		contents = wire.AppendUvarint(wire.AppendBytes(contents, line.ItemId), uint64(line.Quantity))
 	}
 	return sha256.Sum256(contents)
 }
 
-// EncodeRefund returns the record or the fence of a refund.
-func EncodeRefund(result RefundResult, contentsHash [sha256.Size]byte) []byte {
+// EncodeReturn returns the record or the fence of a refund or a release.
+func EncodeReturn(result ReturnResult, contentsHash [sha256.Size]byte) []byte {
 	return append([]byte{byte(result)}, contentsHash[:]...)
 }

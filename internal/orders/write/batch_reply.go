@@ -28,7 +28,7 @@ var (
 		codes.ResourceExhausted,
 		"the reply has reached 4 MiB; this order was not changed, so send it in another batch",
 	)
-	// errResultOmitted is for an order that grew, by a concurrent refund, after its change had been admitted.
+	// errResultOmitted is for an order that grew, by a concurrent change, after its change had been admitted.
 	errResultOmitted = status.Error(codes.Unavailable, "the reply has reached 4 MiB; send this order in another batch")
 )
 

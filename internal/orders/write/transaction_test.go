@@ -7,6 +7,7 @@ import (
 
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
 	"pgregory.net/rapid"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
@@ -49,7 +50,15 @@ func (*transactionRecorder) GetBackupTS(done func(keyspace.Timestamp, error)) {
 
 func (*transactionRecorder) Fence(_, _ []byte, done func(txn.Result)) { done(heldResult) }
 
+var timedHoldRow = kv.Row{Kind: kv.RowValue, CommitTS: 1, Value: schema.AppendHeldRecord(nil, &jorvikv1.PlaceOrderRequest{
+	ShopperId: "shopper", Amount: 1, HoldTimeoutMs: 1000, Lines: []*jorvikv1.OrderLine{{ItemId: "item", Quantity: 1}},
+})}
+
 func (*transactionRecorder) Read(_ keyspace.Timestamp, keys [][]byte, done func(txn.ReadResult)) {
+	if keyspace.Table(keys[0][0]) == schema.TableOrder {
+		done(txn.ReadResult{Rows: []kv.Row{timedHoldRow, {}}})
+		return
+	}
 	done(txn.ReadResult{Rows: slices.Repeat([]kv.Row{{Kind: kv.RowValue, Value: wire.AppendUvarint(nil, 1)}}, len(keys))})
 }
 
@@ -125,8 +134,16 @@ func TestOnlyPlacementsAndTimelyCapturesMayCommitFast(t *testing.T) {
 	for name, call := range map[string]func(){
 		"late capture": func() {
 			late := newCapture(t, s, "a")
-			late.isLate = true
-			late.HandleLookup(heldResult, s.Coordinator)
+			late.snapshotTS = math.MaxInt64
+			late.HandleLookup(txn.Result{Status: kv.StatusExists, Value: timedHoldRow.Value, CommitTS: 1}, s.Coordinator)
+		},
+		"extension": func() {
+			request := &jorvikv1.ExtendHoldRequest{OrderId: "a", ExpiresAt: &timestamppb.Timestamp{Seconds: 2}}
+			s.ExtendHold(request, failOnAnswer[*jorvikv1.ExtendHoldResponse](t))
+		},
+		"release": func() {
+			request := &jorvikv1.ReleaseOrderRequest{RequestId: "r", OrderId: "a", Amount: 1}
+			s.NewAuthor("").ReleaseOrder(request, failOnAnswer[*jorvikv1.ReleaseOrderResponse](t))
 		},
 		"cancellation": func() {
 			s.CancelOrder(&jorvikv1.CancelOrderRequest{OrderId: "a"}, failOnAnswer[*jorvikv1.CancelOrderResponse](t))
@@ -173,4 +190,21 @@ func newRecordedService() (*Writer, *transactionRecorder) {
 	writer := newSimulatedWriter(simenv.New(1, simenv.Config{}), recorder)
 	writer.Restores = recorder
 	return writer, recorder
+}
+
+// An extension can roll a capture's lock back, and commit, before that capture gets its timestamp.
+func TestCaptureThatMissedAnEarlierDeadlineTriesAgain(t *testing.T) {
+	service, recorder := newRecordedService()
+	capture := newCapture(t, service, "a")
+	capture.HandleLookup(txn.Result{Status: kv.StatusExists, Value: timedHoldRow.Value, CommitTS: timedHoldRow.CommitTS}, recorder)
+	firstDeadline := recorder.transactions[0].CommitDeadline
+	capture.recordFailure(service, timedHoldRow.CommitTS)
+
+	order, err := schema.DecodeOrder("a", timedHoldRow.Value, timedHoldRow.CommitTS)
+	require.NoError(t, err)
+	order.OriginalExpiresAt, order.ExpiresAt = order.ExpiresAt, &timestamppb.Timestamp{Seconds: 2}
+	extended := kv.Row{Kind: kv.RowValue, Value: schema.EncodeChangedRecord(timedHoldRow.Value, order), CommitTS: firstDeadline - 1}
+	capture.handleLateRead(txn.ReadResult{SnapshotTS: firstDeadline, Rows: []kv.Row{extended}})
+	require.Len(t, recorder.transactions, 2)
+	require.Equal(t, 2*firstDeadline, recorder.transactions[1].CommitDeadline)
 }

@@ -2,7 +2,6 @@ package write
 
 import (
 	"errors"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -20,6 +19,7 @@ import (
 
 var (
 	pathTransitionConflict = coverage.NewPath("order_transition_conflict")
+	pathTransitionRetried  = coverage.NewPath("order_transition_retried")
 	pathCaptureTooLate     = coverage.NewPath("capture_too_late")
 )
 
@@ -110,17 +110,17 @@ func (c *transitionCall) start(indexes []int) {
 	}
 }
 
-// transition is the txn.Handler of one order of a transitionCall. A held record changes once, so comparing its
-// value is enough to let at most one transition commit, and no snapshot is needed.
+// transition is the txn.Handler of one order of a transitionCall. It compares the record, so at most one
+// transition commits, and no snapshot is needed. It tries again if an extension or a release came first (S42).
 type transition struct {
 	txn.Lookup
-	call         *transitionCall
-	index        int
-	orderID      string
-	result       transitionResult
-	hasSubmitted bool
-	// isLate is set once the record comes from a snapshot at or after its expires_at.
-	isLate bool
+	recordChange
+	call    *transitionCall
+	index   int
+	orderID string
+	result  transitionResult
+	// snapshotTS is that of the last record that came from a read, or zero.
+	snapshotTS keyspace.Timestamp
 	// hasSubmittedLate is set once a capture has been tried under the suspension of expiry.
 	hasSubmittedLate bool
 }
@@ -151,28 +151,34 @@ func (t *transition) HandleLookup(result txn.Result, next txn.Submitter) {
 			t.finish()
 		})
 	case record == nil && decided.Err == nil && call.target == schema.StateCaptured:
-		t.fail(status.Errorf(codes.NotFound, "order_id %q has not committed", t.orderID))
+		t.fail(rules.NewUncommittedError(t.orderID))
 	case record == nil || record.State == call.target:
 		t.finish()
 	case record.State != schema.StateHeld:
-		t.fail(status.Errorf(codes.FailedPrecondition, "order_id %q is already in state %s", t.orderID, record.State))
-	case t.isLate:
+		t.fail(rules.NewFinalStateError(record))
+	case t.snapshotTS != 0 && rules.IsDue(record, t.snapshotTS):
 		t.captureLate(t.result.decodeOrder(new(schema.OrderBuffer), t.orderID), held)
-	case t.hasSubmitted:
-		t.fail(apierror.NewCorruptionError("stock, balance or purchase count of order", t.orderID))
 	default:
-		if call.admit != nil {
-			if err := call.admit(t.index, &t.result, record); err != nil {
-				t.fail(err)
-				return
-			}
+		if err := t.admitChange(record, held); err != nil {
+			t.fail(err)
+			return
 		}
-		t.hasSubmitted = true
 		scratch.keys.Buffer = scratch.keys.Buffer[:0]
 		scratch.mutations = rules.AppendTransition(scratch.mutations[:0], &scratch.keys, record, held, call.target)
 		scratch.transaction[0] = t.buildTransaction(scratch.mutations)
 		next.Submit(scratch.transaction[:])
 	}
+}
+
+// admitChange returns the reason, if any, for which held, the row of order, may not be replaced now.
+func (t *transition) admitChange(order *jorvikv1.Order, held kv.Row) error {
+	if t.submittedOnTS != 0 {
+		pathTransitionRetried.Record()
+	}
+	if err := t.checkRetry(t.call.writer, t.orderID, held); err != nil || t.call.admit == nil {
+		return err
+	}
+	return t.call.admit(t.index, &t.result, order)
 }
 
 // captureLate refuses a capture after expires_at, unless the hold is a restored one whose expiry is suspended.
@@ -181,12 +187,13 @@ func (t *transition) captureLate(order *jorvikv1.Order, held kv.Row) {
 		switch {
 		case err != nil:
 			t.fail(err)
-		case held.CommitTS <= backupTS && !t.hasSubmittedLate:
+		case keyspace.Timestamp(order.CommitTs) > backupTS || t.hasSubmittedLate && held.CommitTS == t.submittedOnTS:
+			t.fail(rules.NewTimeoutError(order))
+		case t.hasSubmittedLate && t.call.writer.Runtime.Now() > t.conflictDeadline:
+			t.fail(apierror.ErrOverloaded)
+		default:
 			t.hasSubmittedLate = true
 			t.call.writer.Coordinator.Submit([]txn.Transaction{t.buildTransaction(rules.BuildLateCapture(order, held))})
-		default:
-			expiresAt := order.ExpiresAt.AsTime().Format(time.RFC3339Nano)
-			t.fail(status.Errorf(codes.FailedPrecondition, "the hold of order_id %q timed out at %s", t.orderID, expiresAt))
 		}
 	})
 }
@@ -213,21 +220,23 @@ func (t *transition) Prefetch(depth int) {
 
 // Finish implements txn.Handler.
 func (t *transition) Finish(result txn.Result) {
-	coordinator := t.call.writer.Coordinator
-	switch {
-	case result.Status == kv.StatusCommitted:
+	if result.Status == kv.StatusCommitted {
 		t.result.outcome.State, t.result.changeTS, t.result.isCapturedLate = t.call.target, result.CommitTS, t.hasSubmittedLate
 		t.finish()
+		return
+	}
+	coordinator := t.call.writer.Coordinator
+	switch t.recordFailure(t.call.writer, t.result.versionTS); {
 	case errors.Is(result.Err, txn.ErrCommitDeadline):
-		// Another capture may have committed in time. A read waits for its lock, and makes any later lock too late (S18).
+		// Another capture or an extension may have committed in time. A read waits for its lock, and makes any later lock too late (S18).
 		pathCaptureTooLate.Record()
 		coordinator.Read(0, [][]byte{t.Key}, t.handleLateRead)
 	case result.Err != nil:
 		t.fail(apierror.ConvertError(result.Err))
-	case t.hasSubmittedLate: // Expiry has resumed, or another transition has committed.
+	case t.hasSubmittedLate: // Expiry has resumed, or another change has committed.
 		coordinator.Read(0, [][]byte{t.Key}, t.handleLateRead)
 	default:
-		// Only another transition's commit fails a condition: the record's, or a counter's bound.
+		// Only another change's commit fails a condition: the record's, or a counter's bound.
 		pathTransitionConflict.Record()
 		coordinator.Inspect(t.Key, func(result txn.Result) { t.HandleLookup(result, coordinator) })
 	}
@@ -239,7 +248,7 @@ func (t *transition) handleLateRead(read txn.ReadResult) {
 		t.fail(status.Error(codes.Unavailable, read.Err.Error()))
 		return
 	}
-	t.isLate = true
+	t.snapshotTS = read.SnapshotTS
 	row := &read.Rows[0]
 	t.HandleLookup(txn.Result{Status: kv.StatusExists, Value: row.Value, CommitTS: row.CommitTS}, t.call.writer.Coordinator)
 }

@@ -87,6 +87,7 @@ type Gateway struct {
 	httpServer   *httpapi.Server
 	traffic      *traffic.Recorder
 	slowOrders   traffic.SlowOrderLog
+	runningSale  runningSale
 
 	phase phaseGuard
 	// reachedAt is the time of the last successful probe of the cluster.
@@ -133,7 +134,7 @@ func Start(config Config) *Gateway {
 		SlowLog:              &g.slowOrders, SlowThreshold: config.SlowOrderThreshold,
 	})
 	g.orders = order.NewService(order.Config{Runtime: system, Coordinator: g.coordinator, Metadata: g.metadata})
-	g.phase.orders = g.orders
+	g.phase.orders, g.runningSale.sumTotals = g.orders, g.orders.GetSaleTotals
 
 	g.startServers()
 	g.goroutines.Go(g.runPeriodicTasks)
@@ -159,7 +160,7 @@ func (g *Gateway) startServers() {
 		Listener: g.config.HTTPListener, TLS: g.config.Credentials.Public, Policy: g.policy, Traffic: g.traffic,
 		Logger: g.config.Logger, CheckReady: g.CheckReady,
 		Orders: orders, Catalog: catalog, Admin: admin, WatchOrders: g.watchOrders, WatchItems: g.watchItems,
-		PlaceAuthorizedOrder: g.placeAuthorizedOrder,
+		PlaceAuthorizedOrder: g.placeAuthorizedOrder, GetRunningSale: g.getRunningSale,
 	})
 }
 

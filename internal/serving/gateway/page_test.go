@@ -26,7 +26,7 @@ func TestStatusPageInBrowser(t *testing.T) {
 	f.createAccount("alice", 1000)
 	f.createItem(itemID, 9_007_199_254_740_994)
 	request := newOrder("o")
-	request.Lines[0].ItemId = itemID
+	request.Lines[0].ItemId, request.SaleId, request.Amount = itemID, `<i id=injected>sale</i>`, 987
 	f.placeOrder(request)
 
 	// Repeats keep the item among the hottest for as long as the browser needs.
@@ -44,6 +44,7 @@ func TestStatusPageInBrowser(t *testing.T) {
 	page.runAction(chromedp.EmulateViewport(390, 800))
 	page.runAction(chromedp.Navigate(f.baseURL))
 	content := page.waitForContent(html.EscapeString(itemID), "9,007,199,254,740,993", `<path class="committed"`, ">healthy<", string(f.gateway.config.Seeds[0]))
+	content += page.waitForContent(html.EscapeString(request.SaleId), `>held</td><td class="number">1</td><td class="number">987<`)
 	require.NotContains(t, content, `id="injected"`)
 	require.Contains(t, page.evaluateText(`document.querySelector(".summary").innerText`), "Committed per second\nthis gateway, with repeats")
 	require.Equal(t, "true true", page.evaluateText(`(document.documentElement.scrollWidth <= 390) + " " + (document.querySelector("#items td").clientWidth > 100)`),

@@ -15,7 +15,7 @@ func estimateReadCost[Request any](request Request) int64 {
 	switch request := any(request).(type) {
 	case *jorvikv1.PlaceOrderRequest, *jorvikv1.BatchPlaceOrdersRequest:
 		return 0
-	case *jorvikv1.GetOrderRequest, *jorvikv1.CaptureOrderRequest, *jorvikv1.CancelOrderRequest, *jorvikv1.RefundOrderRequest:
+	case *jorvikv1.GetOrderRequest, *jorvikv1.CaptureOrderRequest, *jorvikv1.CancelOrderRequest, *jorvikv1.ExtendHoldRequest, jorvikv1.ReturnRequest:
 		return budget.StoredOrderCost
 	case order.BatchRequest:
 		if request.GetIncludeOrders() {
@@ -34,6 +34,8 @@ func estimateReadCost[Request any](request Request) int64 {
 		return budget.ScanCost + min(budget.StoredOrderCost*getPageSize(request), budget.MaxPageCost)
 	case *jorvikv1.ListLedgerEntriesRequest: // An entry is at most as large as an order.
 		return budget.ScanCost + min(budget.StoredOrderCost*getPageSize(request), budget.MaxPageCost)
+	case *jorvikv1.GetSaleSummaryRequest:
+		return budget.MaxPageCost
 	case *jorvikv1.WatchOrdersRequest:
 		return budget.ScanCost + budget.WatchResponseCost
 	case interface{ GetPageSize() int32 }:

@@ -43,6 +43,7 @@ func getRequiredRole(method string) security.Role {
 	for prefix, role := range map[string]security.Role{
 		"Get": security.RoleRead, "List": security.RoleRead, "Read": security.RoleRead, "Watch": security.RoleRead, "ServerReflection": security.RoleRead,
 		"Place": security.RoleOrder, "Resolve": security.RoleOrder, "Capture": security.RoleOrder, "Cancel": security.RoleOrder, "Refund": security.RoleOrder, "Batch": security.RoleOrder,
+		"Release": security.RoleOrder, "Extend": security.RoleOrder,
 	} {
 		if strings.HasPrefix(method, prefix) {
 			return role
@@ -104,7 +105,7 @@ func TestEachRoleIsRefusedWhatItLacks(t *testing.T) {
 				requireAccess(t, role, method, code == http.StatusUnauthorized, code == http.StatusForbidden)
 			}
 		}
-		for _, path := range []string{"/", "/status.js", "/traffic.json"} {
+		for _, path := range []string{"/", "/status.js", "/traffic.json", "/sale.json"} {
 			code := f.sendHTTP("GET", path, "", "Authorization", "Basic "+base64.StdEncoding.EncodeToString([]byte("user:"+token))).statusCode
 			require.Equal(t, role >= security.RoleRead, code == http.StatusOK, "role %d, path %s", role, path)
 		}

@@ -10,6 +10,7 @@ import (
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/network/security"
 	"github.com/jorvik-market/jorvik/internal/orders/order"
+	"github.com/jorvik-market/jorvik/internal/serving/gateway/budget"
 	"github.com/jorvik-market/jorvik/internal/serving/gateway/traffic"
 )
 
@@ -87,6 +88,14 @@ func (s orderServer) RefundOrder(ctx context.Context, request *jorvikv1.RefundOr
 	return invokeWrite(ctx, s.Gateway, security.RoleOrder, s.getAuthor(ctx).RefundOrder, request)
 }
 
+func (s orderServer) ReleaseOrder(ctx context.Context, request *jorvikv1.ReleaseOrderRequest) (*jorvikv1.ReleaseOrderResponse, error) {
+	return invokeWrite(ctx, s.Gateway, security.RoleOrder, s.getAuthor(ctx).ReleaseOrder, request)
+}
+
+func (s orderServer) ExtendHold(ctx context.Context, request *jorvikv1.ExtendHoldRequest) (*jorvikv1.ExtendHoldResponse, error) {
+	return invokeWrite(ctx, s.Gateway, security.RoleOrder, s.orders.ExtendHold, request)
+}
+
 func (s orderServer) GetOutcome(ctx context.Context, request *jorvikv1.GetOutcomeRequest) (*jorvikv1.GetOutcomeResponse, error) {
 	return invokeRead(ctx, s.Gateway, security.RoleRead, s.orders.GetOutcome, request)
 }
@@ -109,6 +118,14 @@ func (s orderServer) ListLedgerEntries(ctx context.Context, request *jorvikv1.Li
 
 func (s orderServer) ListHolds(ctx context.Context, request *jorvikv1.ListHoldsRequest) (*jorvikv1.ListHoldsResponse, error) {
 	return invokePagedRead(ctx, s.Gateway, security.RoleRead, s.orders.ListHolds, request)
+}
+
+func (s orderServer) GetSaleSummary(ctx context.Context, request *jorvikv1.GetSaleSummaryRequest) (*jorvikv1.GetSaleSummaryResponse, error) {
+	budget.GetCall(ctx).MarkAsPage()
+	summarize := func(request *jorvikv1.GetSaleSummaryRequest, done func(*jorvikv1.GetSaleSummaryResponse, error)) {
+		s.orders.GetSaleSummary(ctx, request, done)
+	}
+	return invokeRead(ctx, s.Gateway, security.RoleRead, summarize, request)
 }
 
 func (s catalogServer) CreateItems(ctx context.Context, request *jorvikv1.CreateItemsRequest) (*jorvikv1.CreateItemsResponse, error) {

@@ -51,8 +51,9 @@ type Config struct {
 	MemoryBudget int64
 	Meta         meta.Config
 	FastLayout   txn.FastLayout
-	// SummarizeRows and GetResidency are those of shard.Config.
+	// SummarizeRows, Grouping and GetResidency are those of shard.Config.
 	SummarizeRows kv.SummaryFunc
+	Grouping      kv.Grouping
 	GetResidency  func(keyspace.Table) kv.ResidencyFunc
 	// ResidentBudget lets Engine see what the resident rows take. By default it has the plan's ResidentBytes.
 	ResidentBudget *resident.Budget
@@ -177,8 +178,8 @@ func (n *Node) start(config *Config) error {
 func (n *Node) newShardService(config *Config) *shard.Service {
 	return shard.NewService(shard.Config{
 		Runtime: config.Runtime, Network: n.monitor, Resolver: n.coordinator, Oracle: n.oracle,
-		SummarizeRows: config.SummarizeRows,
-		GetResidency:  config.GetResidency, ResidentBudget: cmp.Or(config.ResidentBudget, resident.NewBudget(PlanMemory(config.MemoryBudget).ResidentBytes)), Loop: n.loop,
+		SummarizeRows: config.SummarizeRows, Grouping: config.Grouping,
+		GetResidency: config.GetResidency, ResidentBudget: cmp.Or(config.ResidentBudget, resident.NewBudget(PlanMemory(config.MemoryBudget).ResidentBytes)), Loop: n.loop,
 		GetExpiry: config.GetExpiry, OnPendingExpiry: func(keys keyspace.Range, isPending bool) { n.expirer.SetPending(keys, isPending) },
 	})
 }

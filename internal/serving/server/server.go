@@ -28,6 +28,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/orders/consistency"
 	"github.com/jorvik-market/jorvik/internal/orders/expiry"
 	"github.com/jorvik-market/jorvik/internal/orders/rules"
+	"github.com/jorvik-market/jorvik/internal/orders/sales"
 	"github.com/jorvik-market/jorvik/internal/orders/schema"
 	"github.com/jorvik-market/jorvik/internal/replication/replica"
 	"github.com/jorvik-market/jorvik/internal/serving/node"
@@ -130,7 +131,7 @@ func Run(ctx context.Context, config Config) error {
 	config.Meta.GetUsableBytes = diskSpace.usableBytes.Load
 	running, err := node.Open(node.Config{
 		FastLayout: rules.FastLayout, SummarizeRows: consistency.SummarizeRows, AbandonRate: config.AbandonRate, Backups: &continuous.Settings{CoreCount: goruntime.GOMAXPROCS(0)},
-		GetExpiry: schema.GetExpiry, GetResidency: schema.GetResidency, ResidentBudget: residentBudget,
+		Grouping: sales.Grouping, GetExpiry: schema.GetExpiry, GetResidency: schema.GetResidency, ResidentBudget: residentBudget,
 		NewExpirer: func(coordinator *txn.Coordinator, metadata *meta.Client) node.Expirer {
 			return expiry.NewExpirer(runtime, config.Logger, coordinator, metadata, 0)
 		},

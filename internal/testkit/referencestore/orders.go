@@ -93,13 +93,13 @@ func (s *Store) applyOrder(request *jorvikv1.PlaceOrderRequest) *jorvikv1.Outcom
 	return &jorvikv1.Outcome{Status: jorvikv1.OutcomeStatus_OUTCOME_STATUS_COMMITTED, CommitTs: s.clock}
 }
 
-// moveUnits takes an order's stock, funds and allowance if sign is 1, and returns them if it is -1.
+// moveUnits takes an order's unreleased stock, funds and allowance if sign is 1, and returns them if it is -1.
 func (s *Store) moveUnits(order *jorvikv1.Order, sign int64) {
-	s.addBalance(order.ShopperId, -sign*order.Amount, 0)
+	s.addBalance(order.ShopperId, -sign*order.GetUnreleasedAmount(), 0)
 	for _, line := range order.Lines {
-		s.addStock(line.ItemId, -sign*line.Quantity, 0)
+		s.addStock(line.ItemId, -sign*order.GetUnreleasedQuantity(line), 0)
 		if line.PerShopperLimit > 0 {
-			s.purchased[purchaseKey{order.ShopperId, order.SaleId, line.ItemId}] += sign * line.Quantity
+			s.purchased[purchaseKey{order.ShopperId, order.SaleId, line.ItemId}] += sign * order.GetUnreleasedQuantity(line)
 		}
 	}
 }
@@ -171,7 +171,7 @@ func (s *Store) CancelOrder(_ context.Context, request *jorvikv1.CancelOrderRequ
 // expireHolds runs before each call, with a timestamp of its own.
 func (s *Store) expireHolds() {
 	s.timedOrders = slices.DeleteFunc(s.timedOrders, func(order *jorvikv1.Order) bool {
-		isDue := !keyspace.Timestamp(s.clock).Time().Before(order.ExpiresAt.AsTime())
+		isDue := !keyspace.Timestamp(s.clock).Time().Before(s.orders.get(order.OrderId, s.clock).ExpiresAt.AsTime())
 		if isDue {
 			_, _ = s.changeState(order.OrderId, jorvikv1.OrderState_ORDER_STATE_EXPIRED) // A captured order stays.
 		}

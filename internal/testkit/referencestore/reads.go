@@ -33,7 +33,7 @@ func (t table[Row]) getAll(keys []string, snapshotTS uint64) (rows []*Row) {
 }
 
 func newHold(order *jorvikv1.Order) *jorvikv1.Hold {
-	return &jorvikv1.Hold{ShopperId: order.ShopperId, OrderId: order.OrderId, Amount: order.Amount, State: order.State}
+	return &jorvikv1.Hold{ShopperId: order.ShopperId, OrderId: order.OrderId, Amount: order.GetUnreleasedAmount(), State: order.State}
 }
 
 // ReadSnapshot implements OrderService.

@@ -62,6 +62,7 @@ type Store struct {
 	// timedOrders have an expires_at that has not been reached.
 	timedOrders []*jorvikv1.Order
 	decisions   map[string]decision
+	releases    map[string]releaseResult
 	adjustments map[string]uint64 // The commit_ts by request ID, or 0 for a failed adjustment.
 }
 
@@ -70,6 +71,7 @@ func New() *Store {
 	return &Store{
 		items: table[jorvikv1.Item]{}, accounts: table[jorvikv1.Account]{}, coupons: table[jorvikv1.Coupon]{}, orders: table[jorvikv1.Order]{},
 		purchased: map[purchaseKey]int64{}, decisions: map[string]decision{}, adjustments: map[string]uint64{},
+		releases: map[string]releaseResult{},
 	}
 }
 

@@ -79,6 +79,17 @@ func TestAuditAcceptsALateCaptureOnlyWithItsMark(t *testing.T) {
 	}
 }
 
+func TestAuditFindsReleasesAndRefundsThatTogetherExceedTheOrder(t *testing.T) {
+	report := auditEdited(t, newStore(t, 3), func(page *jorvikv1.ListOrdersResponse) {
+		for _, order := range page.Orders {
+			if order.OrderId == "order-1" {
+				order.ReleasedAmount, order.RefundedAmount = 5, 6
+			}
+		}
+	})
+	assert.Contains(t, report.Violations, `the releases and refunds of order "order-1" exceed it`)
+}
+
 func TestAuditFindsRefundsThatReturnedNothing(t *testing.T) {
 	report := auditEdited(t, newStore(t, 2), func(page *jorvikv1.ListOrdersResponse) {
 		for _, order := range page.Orders {

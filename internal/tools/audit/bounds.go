@@ -68,7 +68,7 @@ func (b *boundChecker) checkLimits(violations *consistency.ViolationList) error 
 }
 
 // checkRefundRecords requires a record of each order's latest refund, and one more if that refund is
-// not the whole. A record has only a hash of its order, so further ones cannot be counted.
+// not the whole. A record has only a hash of its order, so further ones cannot be counted. Releases count likewise.
 func (b *boundChecker) checkRefundRecords(violations *consistency.ViolationList) error {
 	var earlierRecordCount, expectedEarlierCount int
 	err := b.refunds.visitGroups(func(commitTS string, entries []consistency.RefundEntry) {
@@ -85,13 +85,13 @@ func (b *boundChecker) checkRefundRecords(violations *consistency.ViolationList)
 			}
 		}
 		if orderCount := len(entries) - recordCount; recordCount < orderCount {
-			violations.Add("refunds at commit_ts %s: %d records are missing, among those of the orders %q", commitTS, orderCount-recordCount, unmatchedIDs)
+			violations.Add("refunds or releases at commit_ts %s: %d records are missing, among those of the orders %q", commitTS, orderCount-recordCount, unmatchedIDs)
 		} else {
 			earlierRecordCount, expectedEarlierCount = earlierRecordCount+recordCount-orderCount, expectedEarlierCount+len(unmatchedIDs)
 		}
 	})
 	if err == nil && earlierRecordCount < expectedEarlierCount {
-		violations.Add("refunds: %d orders have several, but only %d earlier ones have a record", expectedEarlierCount, earlierRecordCount)
+		violations.Add("refunds or releases: %d orders have several, but only %d earlier ones have a record", expectedEarlierCount, earlierRecordCount)
 	}
 	return err
 }

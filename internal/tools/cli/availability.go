@@ -2,10 +2,8 @@ package cli
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
@@ -20,18 +18,8 @@ func newSetAvailabilityCommand() *cobra.Command {
 		Example: "  jorvik item set-availability --request-id midnight --item-id lamp --item-id rug --opens-at 2030-11-11T00:00:00Z\n" +
 			"  jorvik item set-availability --request-id no-end --item-id lamp --clear-closes-at",
 	})
-	addTimeFlag := func(target **timestamppb.Timestamp, name, usage string) {
-		cmd.Flags().Func(name, usage, func(text string) error {
-			parsed, err := time.Parse(time.RFC3339, text)
-			if err != nil {
-				return fmt.Errorf("expected a time with its zone, such as 2030-11-11T00:00:00+01:00: %w", err)
-			}
-			*target = timestamppb.New(parsed)
-			return nil
-		})
-	}
-	addTimeFlag(&request.OpensAt, "opens-at", "reject orders before `TIME`, in RFC 3339 form")
-	addTimeFlag(&request.ClosesAt, "closes-at", "reject orders from `TIME` on, in RFC 3339 form")
+	addTimeFlag(cmd, &request.OpensAt, "opens-at", "reject orders before `TIME`, in RFC 3339 form")
+	addTimeFlag(cmd, &request.ClosesAt, "closes-at", "reject orders from `TIME` on, in RFC 3339 form")
 	cmd.Flags().BoolVar(&request.ClearOpensAt, "clear-opens-at", false, "remove the opening time")
 	cmd.Flags().BoolVar(&request.ClearClosesAt, "clear-closes-at", false, "remove the closing time")
 	isPaused := cmd.Flags().Bool("paused", false, "reject all orders; --paused=false ends that")

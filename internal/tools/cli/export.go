@@ -68,7 +68,7 @@ func newExportOrdersCommand() *cobra.Command {
 		header: []string{
 			"order_id", "shopper_id", "sale_id", "state", "line_number", "item_id", "quantity", "per_shopper_limit",
 			"amount", "coupon_code", "commit_ts", "state_commit_ts", "placed_at", "expires_at", "refunded_amount", "returned_quantity",
-			"line_amount", "metadata",
+			"line_amount", "metadata", "released_amount", "released_quantity",
 		},
 		list: func(store *client.Client, ctx context.Context, snapshotTS uint64) iter.Seq2[*jorvikv1.Order, error] {
 			return store.ListOrders(ctx, snapshotTS, *filter)
@@ -91,7 +91,7 @@ func addCursorFlags(cmd *cobra.Command, changedAfterTS *uint64, clusterID *strin
 }
 
 func getOrderRecords(order *jorvikv1.Order) (records [][]string) {
-	amount, refundedAmount := order.Amount, order.RefundedAmount
+	amount, refundedAmount, releasedAmount := order.Amount, order.RefundedAmount, order.ReleasedAmount
 	metadata := csvimport.EscapeText(formatMetadata(order.Metadata))
 	for index, line := range order.Lines {
 		lineAmount := ""
@@ -105,9 +105,9 @@ func getOrderRecords(order *jorvikv1.Order) (records [][]string) {
 			formatInteger(amount), csvimport.EscapeText(order.CouponCode),
 			strconv.FormatUint(order.CommitTs, 10), strconv.FormatUint(order.StateCommitTs, 10), formatTimestamp(order.CommitTs), formatExpiry(order),
 			formatInteger(refundedAmount), formatInteger(jorvikv1.GetReturnedQuantity(order.ReturnedLines, line.ItemId)),
-			lineAmount, metadata,
+			lineAmount, metadata, formatInteger(releasedAmount), formatInteger(jorvikv1.GetReturnedQuantity(order.ReleasedLines, line.ItemId)),
 		})
-		amount, refundedAmount = 0, 0 // So that the sum of a column is the sum over orders.
+		amount, refundedAmount, releasedAmount = 0, 0, 0 // So that the sum of a column is the sum over orders.
 	}
 	return records
 }

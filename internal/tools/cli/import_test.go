@@ -130,7 +130,7 @@ func TestExportReadsTheGivenSnapshot(t *testing.T) {
 	s.importCatalog()
 	s.run(0, "order place --order-id @1 --shopper-id @alice --item @lamp=2 --item @rug --amount 300")
 	before := s.run(0, "export orders --shopper-id @alice")
-	assert.Regexp(t, s.expand(`^order_id,.*\n@1,@alice,,held,1,@lamp,2,0,300,,\d+,0,\S+Z,,0,0,,\n@1,@alice,,held,2,@rug,1,0,0,,\d+,0,\S+Z,,0,0,,\n$`), before.stdout)
+	assert.Regexp(t, s.expand(`^order_id,.*\n@1,@alice,,held,1,@lamp,2,0,300,,\d+,0,\S+Z,,0,0,,,0,0\n@1,@alice,,held,2,@rug,1,0,0,,\d+,0,\S+Z,,0,0,,,0,0\n$`), before.stdout)
 
 	s.run(0, "order cancel --order-id @1")
 	snapshotTS := regexp.MustCompile(`snapshot (\d+)`).FindStringSubmatch(before.stderr)[1]

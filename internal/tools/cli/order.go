@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
@@ -24,6 +25,8 @@ func newOrderCommand() *cobra.Command {
 		newOrderIDCommand("get", "Show an order, or its rejected or aborted outcome", getOrder),
 		newOrderIDCommand("capture", "Consume the payment hold of a committed order", captureOrder),
 		newOrderIDCommand("cancel", "Return an order's stock and funds; abort the order if it has no outcome", cancelOrder),
+		newOrderExtendHoldCommand(),
+		newOrderReleaseCommand(),
 		newOrderRefundCommand(),
 		newOrderBatchCommand("capture", (*client.Client).BatchCaptureOrders),
 		newOrderBatchCommand("cancel", (*client.Client).BatchCancelOrders),
@@ -65,6 +68,23 @@ func newOrderResolveCommand() *cobra.Command {
 		}
 		return fmt.Errorf("%w: %w", client.ErrUnknown, err)
 	}
+	return cmd
+}
+
+func newOrderExtendHoldCommand() *cobra.Command {
+	var expiresAt *timestamppb.Timestamp
+	cmd := newOrderIDCommand("extend-hold", "Move a held order's deadline to a later time",
+		func(cmd *cobra.Command, store *client.Client, flags *clientFlags, orderID string) error {
+			order, err := store.ExtendHold(cmd.Context(), orderID, expiresAt.AsTime())
+			if err != nil {
+				return err
+			}
+			return flags.writeEffect(cmd, &jorvikv1.ExtendHoldResponse{Order: order}, formatOrder(order))
+		})
+	cmd.Use += " --expires-at TIME"
+	cmd.Example += " --expires-at 2030-11-11T00:30:00Z"
+	addTimeFlag(cmd, &expiresAt, "expires-at", "keep the hold until `TIME`, in RFC 3339 form")
+	requireFlags(cmd, "expires-at")
 	return cmd
 }
 
@@ -144,7 +164,7 @@ func formatOrder(order *jorvikv1.Order) string {
 			formatOrderState(order.State), order.ShopperId, formatOrderLines(order.Lines), order.Amount) +
 		formatOptionalField("coupon_code", order.CouponCode) + formatOptionalField("sale_id", order.SaleId) +
 		formatOptionalField("expires_at", formatExpiry(order)) + formatOptionalField("line_amounts", formatLineAmounts(order.Lines)) +
-		formatOptionalField("metadata", formatMetadata(order.Metadata)) + formatRefunds(order)
+		formatOptionalField("metadata", formatMetadata(order.Metadata)) + formatReturns(order)
 }
 
 func formatLineAmounts(lines []*jorvikv1.OrderLine) string {

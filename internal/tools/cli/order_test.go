@@ -3,6 +3,7 @@ package cli_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -69,8 +70,29 @@ func TestRefundShowsInTheOrderAndPassesTheAudit(t *testing.T) {
 		assert.Regexp(t, `refunded_amount +100\nreturned_items +\S*rug=1\n`, s.run(0, "order refund --request-id @1 --order-id @1 --amount 100 --item @rug").stdout)
 	}
 	assert.Contains(t, s.run(1, "order refund --request-id @2 --order-id @1 --item @lamp=3").stderr, "would have exceeded")
-	assert.Regexp(t, `,refunded_amount,returned_quantity,.*\n.*lamp.*,100,0,,\n.*rug.*,0,1,,\n$`, s.run(0, "export orders --shopper-id @alice").stdout)
+	assert.Regexp(t, `,refunded_amount,returned_quantity,.*\n.*lamp.*,100,0,,,0,0\n.*rug.*,0,1,,,0,0\n$`, s.run(0, "export orders --shopper-id @alice").stdout)
 	s.run(0, "audit")
+}
+
+func TestReleaseAndExtensionShowInTheOrderAndPassTheAudit(t *testing.T) {
+	s := newShell(t)
+	s.importCatalog()
+	s.run(0, "order place --order-id @1 --shopper-id @alice --item @lamp=2 --item @rug --amount 300 --hold-timeout 1h --sale-id @sale")
+	expiresAt := time.Now().Add(2 * time.Hour).UTC().Format("2006-01-02T15:04:05.000Z")
+	for range 2 {
+		assert.Contains(t, s.run(0, "order extend-hold --order-id @1 --expires-at", expiresAt).stdout, expiresAt)
+		released := s.run(0, "order release --request-id @1 --order-id @1 --amount 100 --item @rug").stdout
+		assert.Regexp(t, `released_amount +100\nreleased_items +\S*rug=1\n`, released)
+	}
+	s.run(2, "order extend-hold --order-id @1")
+	assert.Regexp(t, `,released_amount,released_quantity\n.*lamp.*,100,0\n.*rug.*,0,1\n$`, s.run(0, "export orders --shopper-id @alice").stdout)
+	s.run(0, "audit")
+	s.run(0, "order capture --order-id @1")
+	assert.Contains(t, s.run(1, "order extend-hold --order-id @1 --expires-at", expiresAt).stderr, "ORDER_STATE_CAPTURED")
+	s.run(0, "order refund --request-id @1 --order-id @1 --amount 200 --item @lamp")
+	s.run(0, "audit")
+	s.run(0, "audit --listings")
+	assert.Regexp(t, `lamp +0/0 +2/0 +0/0 +0/0 +0/0 +1/0\n.*\n\(total\) +0/0 +2/200 +0/0 +0/0 +1/100 +1/200\n`, s.run(0, "sale summary --sale-id @sale").stdout)
 }
 
 func TestLineAmountsAndMetadataShowInTheOrderAndItsExport(t *testing.T) {

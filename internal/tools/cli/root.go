@@ -73,6 +73,7 @@ func newRootCommand() *cobra.Command {
 		newCertCommand(),
 		newTokenCommand(),
 		newOrderCommand(),
+		newSaleCommand(),
 		newItemCommand(),
 		newAccountCommand(),
 		newCouponCommand(),

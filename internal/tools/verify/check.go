@@ -33,6 +33,7 @@ var promises = []struct {
 	{"documented_replies", checkReplies},
 	{"change_feed", checkFeed},
 	{"hold_expiry", checkExpiry},
+	{"held_changes", checkHeldChanges},
 }
 
 // analysis is the input of every checker.

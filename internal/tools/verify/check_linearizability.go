@@ -110,7 +110,7 @@ func (o orderOperation) applyResolve(s orderState) (orderState, codes.Code) {
 func haveSameContents(a, b *jorvikv1.PlaceOrderRequest) bool {
 	return bench.MatchesRequest(&jorvikv1.Order{
 		OrderId: a.OrderId, ShopperId: a.ShopperId, Lines: a.Lines, CouponCode: a.CouponCode, Amount: a.Amount, SaleId: a.SaleId,
-		ExpiresAt: timestamppb.New(time.UnixMilli(int64(a.HoldTimeoutMs))),
+		ExpiresAt: timestamppb.New(time.UnixMilli(int64(a.HoldTimeoutMs))), Metadata: a.Metadata,
 	}, b)
 }
 
@@ -153,7 +153,7 @@ func listOperations(order *orderCalls) (operations []porcupine.Operation) {
 			}
 			operation.Return = int64(never)
 		}
-		if !call.isRefused() {
+		if !call.isRefused() && !call.isHeldChange() { // Those change no state, and have checkHeldChanges.
 			operations = append(operations, operation)
 		}
 	}

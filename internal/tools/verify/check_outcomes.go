@@ -21,7 +21,11 @@ func checkDurability(a *analysis, result *Result) {
 			"the final record of %s is {%v}, after %v", order.id, order.record, order.answer)
 		for _, call := range order.calls {
 			if record := call.getRecord(); record != nil {
-				result.expect(proto.Equal(record, order.record), "the final record of %s is {%v}, after %v", order.id, order.record, call)
+				expected := order.record
+				if call.isHeldChange() {
+					expected = a.getRecord(order.id, record.GetChangeTS())
+				}
+				result.expect(proto.Equal(record, expected), "the final record of %s is {%v}, after %v", order.id, order.record, call)
 			}
 		}
 	}
@@ -85,6 +89,8 @@ func isDocumented(call *Call) bool {
 	case *jorvikv1.CancelOrderRequest:
 		isCancelled := call.getRecord().GetState().IsReleased()
 		return hasOutcome && isCancelled == (call.getOutcome().CommitTs != 0) || call.Code == codes.FailedPrecondition
+	case *jorvikv1.ReleaseOrderRequest, *jorvikv1.ExtendHoldRequest:
+		return call.getRecord() != nil || call.Code == codes.NotFound || call.Code == codes.FailedPrecondition
 	case *jorvikv1.GetOrderRequest, *jorvikv1.GetItemRequest:
 		return call.Code == codes.OK || call.Code == codes.NotFound
 	case *jorvikv1.WatchOrdersRequest:

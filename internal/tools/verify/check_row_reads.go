@@ -22,7 +22,8 @@ func checkRowReads(a *analysis, result *Result) {
 		switch request := call.Request.(type) {
 		case *jorvikv1.GetOrderRequest:
 			record := a.getRecord(request.OrderId, high)
-			timestamps = append(timestamps, max(low, record.GetCommitTs()), max(low, record.GetStateCommitTs()))
+			timestamps = append(timestamps, max(low, record.GetCommitTs()), max(low, record.GetStateCommitTs()),
+				max(low, record.GetReleaseCommitTs()), max(low, record.GetExtensionCommitTs()))
 			getRow = func(ts uint64) proto.Message { return a.getRecord(request.OrderId, ts) }
 		case *jorvikv1.GetItemRequest:
 			for _, change := range a.counters[counterKey{kind: counterStock, id: request.ItemId}].listChanges(low, high) {

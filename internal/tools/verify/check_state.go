@@ -55,6 +55,10 @@ func checkSnapshots(a *analysis, result *Result) {
 				orderIDs = append(orderIDs, record.OrderId)
 			}
 			compareRows(&differences, response.Orders, orderIDs, response.SnapshotTs, a.getRecord, (*jorvikv1.Order).GetOrderId)
+		case *jorvikv1.GetSaleSummaryResponse:
+			if expected := a.computeSummary(call.Request.(*jorvikv1.GetSaleSummaryRequest).SaleId, response.SnapshotTs); !proto.Equal(response, expected) {
+				differences = append(differences, fmt.Sprintf("actual {%v}, expected {%v}", response, expected))
+			}
 		case *jorvikv1.ListItemsResponse:
 			compareRows(&differences, response.Items, slices.Collect(maps.Keys(a.catalog.Stock)), response.SnapshotTs, a.getItem, (*jorvikv1.Item).GetItemId)
 		default:

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
@@ -138,6 +139,15 @@ func recordScenario(t *testing.T) *scenario {
 	timed.Amount, timed.HoldTimeoutMs, short.Amount, short.HoldTimeoutMs = 0, 60_000, 0, 1
 	timed.IsFree, short.IsFree = true, true
 	send("place timed", timed)
+	changed := proto.CloneOf(timed)
+	changed.OrderId, changed.SaleId = "changed", "sale"
+	send("place changed", changed)
+	send("extend", &jorvikv1.ExtendHoldRequest{OrderId: "changed", ExpiresAt: timestamppb.New(time.Now().Add(time.Hour))})
+	release := &jorvikv1.ReleaseOrderRequest{RequestId: "changed", OrderId: "changed", ReturnedLines: []*jorvikv1.ReturnedLine{{ItemId: "desk", Quantity: 1}}}
+	send("release", release)
+	send("repeat release", release)
+	send("summary", &jorvikv1.GetSaleSummaryRequest{SaleId: "sale"})
+	send("cancel changed", &jorvikv1.CancelOrderRequest{OrderId: "changed"})
 	send("capture timed", &jorvikv1.CaptureOrderRequest{OrderId: "timed"})
 	send("place short", short)
 	send("late capture", &jorvikv1.CaptureOrderRequest{OrderId: "short"})
@@ -224,6 +234,11 @@ func TestEachCheckerRejectsItsViolations(t *testing.T) {
 		{"real_time_order", "consistent but stale read", func(s *scenario) { s.named["read after"].Response = s.getRead("read before") }},
 		{"real_time_order", "commit below an earlier one", func(s *scenario) { s.moveBefore("place e", "place d") }},
 		{"real_time_order", "commit at a completed snapshot", func(s *scenario) { s.getRead("read before").SnapshotTs = s.getFinalRecord("a").CommitTs }},
+		{"snapshot_reads", "wrong sum", func(s *scenario) { s.named["summary"].Response.(*jorvikv1.GetSaleSummaryResponse).Totals.HeldUnits++ }},
+		{"held_changes", "release applied twice", func(s *scenario) { s.getFinalRecord("changed").ReleasedLines[0].Quantity++ }},
+		{"held_changes", "release with two results", func(s *scenario) { s.setError("repeat release", codes.FailedPrecondition) }},
+		{"held_changes", "extension refused in time", func(s *scenario) { s.setError("extend", codes.FailedPrecondition) }},
+		{"held_changes", "late extension", func(s *scenario) { s.getFinalRecord("changed").OriginalExpiresAt.Seconds -= 60 }},
 		{"one_outcome", "commit_ts", func(s *scenario) { s.named["repeat a"].getOutcome().CommitTs++ }},
 		{"one_outcome", "reason", func(s *scenario) { s.named["sold out"].getOutcome().ItemId = "desk" }},
 		{"one_outcome", "adjustment", func(s *scenario) { s.setError("restock", codes.FailedPrecondition) }},

@@ -39,7 +39,7 @@ func newLogicalClock(calls []*Call, x *index) *logicalClock {
 	var seen observation
 	for _, call := range calls {
 		seen.time = call.End
-		seen.commitTS = max(seen.commitTS, call.getOutcome().GetCommitTs(), call.getRecord().GetStateCommitTs(), call.getAdjustmentTS())
+		seen.commitTS = max(seen.commitTS, call.getOutcome().GetCommitTs(), call.getRecord().GetChangeTS(), call.getAdjustmentTS())
 		seen.snapshotTS = max(seen.snapshotTS, call.getSnapshotTS())
 		c.observations = append(c.observations, seen)
 		if call.getSnapshotTS() != 0 && call.getRequestedTS() == 0 {
@@ -62,6 +62,8 @@ func listCommits(x *index) (events []event) {
 	}
 	for _, order := range x.orders {
 		add(findFirstSend[*jorvikv1.PlaceOrderRequest](order.calls), order.getOutcome().GetCommitTs(), order.id)
+		add(findFirstSend[*jorvikv1.ReleaseOrderRequest](order.calls), order.record.GetReleaseCommitTs(), "the release of "+order.id)
+		add(findFirstSend[*jorvikv1.ExtendHoldRequest](order.calls), order.record.GetExtensionCommitTs(), "the extension of "+order.id)
 		switch order.record.GetState() {
 		case jorvikv1.OrderState_ORDER_STATE_CAPTURED:
 			add(findFirstSend[*jorvikv1.CaptureOrderRequest](order.calls), order.record.StateCommitTs, "the capture of "+order.id)

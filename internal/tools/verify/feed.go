@@ -63,7 +63,10 @@ type orderChange struct {
 
 func listOrderChanges(orders []*orderCalls) (changes []orderChange) {
 	for _, order := range orders {
-		changes = append(changes, orderChange{order.record.GetCommitTs(), order.id}, orderChange{order.record.GetChangeTS(), order.id})
+		record := order.record
+		for _, ts := range []uint64{record.GetCommitTs(), record.GetReleaseCommitTs(), record.GetExtensionCommitTs(), record.GetChangeTS()} {
+			changes = append(changes, orderChange{ts, order.id})
+		}
 	}
 	slices.SortFunc(changes, func(a, b orderChange) int { return cmp.Compare(a.ts, b.ts) })
 	return changes

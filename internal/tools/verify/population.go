@@ -99,6 +99,12 @@ func (p *population) newOrder(random *rand.Rand) *jorvikv1.PlaceOrderRequest {
 				order.Lines = append(order.Lines, &jorvikv1.OrderLine{ItemId: itemID, Quantity: 1 + random.Int64N(2)})
 			}
 		}
+		if random.IntN(4) == 0 {
+			for _, line := range order.Lines {
+				line.Amount = new(int64(0))
+			}
+			order.Lines[0].Amount, order.Metadata = new(order.Amount), map[string]string{"channel": "verify"}
+		}
 		shopper := random.IntN(accountCount + 5) // The last five do not exist.
 		switch percentile := random.IntN(100); {
 		case percentile < 15:

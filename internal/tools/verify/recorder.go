@@ -127,6 +127,12 @@ func invokeMethod(ctx context.Context, gateway *gatewaypool.Gateway, request pro
 		return gateway.CaptureOrder(ctx, request)
 	case *jorvikv1.CancelOrderRequest:
 		return gateway.CancelOrder(ctx, request)
+	case *jorvikv1.ReleaseOrderRequest:
+		return gateway.ReleaseOrder(ctx, request)
+	case *jorvikv1.ExtendHoldRequest:
+		return gateway.ExtendHold(ctx, request)
+	case *jorvikv1.GetSaleSummaryRequest:
+		return gateway.GetSaleSummary(ctx, request)
 	case *jorvikv1.ReadSnapshotRequest:
 		return gateway.ReadSnapshot(ctx, request)
 	case *jorvikv1.ListOrdersRequest:

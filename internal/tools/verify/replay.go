@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/tools/salesums"
 )
 
 type counterKind string
@@ -117,18 +118,23 @@ func (r *replay) addOrder(record *jorvikv1.Order) {
 	if record.CouponCode != "" {
 		r.redeemers[record.CouponCode] = append(r.redeemers[record.CouponCode], record)
 	}
-	moveUnits := func(ts uint64, sign int64) {
-		r.addDelta(ts, -sign*record.Amount, counterKey{kind: counterBalance, id: record.ShopperId})
+	moveUnits := func(ts uint64, sign, amount int64, getQuantity func(*jorvikv1.OrderLine) int64) {
+		r.addDelta(ts, -sign*amount, counterKey{kind: counterBalance, id: record.ShopperId})
 		for _, line := range record.Lines {
-			r.addDelta(ts, -sign*line.Quantity, counterKey{kind: counterStock, id: line.ItemId})
+			r.addDelta(ts, -sign*getQuantity(line), counterKey{kind: counterStock, id: line.ItemId})
 			if line.PerShopperLimit > 0 {
-				r.addDelta(ts, sign*line.Quantity, newPurchaseKey(record.ShopperId, record.SaleId, line.ItemId))
+				r.addDelta(ts, sign*getQuantity(line), newPurchaseKey(record.ShopperId, record.SaleId, line.ItemId))
 			}
 		}
 	}
-	moveUnits(record.CommitTs, 1)
+	moveUnits(record.CommitTs, 1, record.Amount, (*jorvikv1.OrderLine).GetQuantity)
+	if record.ReleaseCommitTs != 0 {
+		moveUnits(record.ReleaseCommitTs, -1, record.ReleasedAmount, func(line *jorvikv1.OrderLine) int64 {
+			return jorvikv1.GetReturnedQuantity(record.ReleasedLines, line.ItemId)
+		})
+	}
 	if record.State.IsReleased() {
-		moveUnits(record.StateCommitTs, -1)
+		moveUnits(record.StateCommitTs, -1, record.GetUnreleasedAmount(), record.GetUnreleasedQuantity)
 	}
 }
 
@@ -183,11 +189,12 @@ func (r *replay) getRecord(orderID string, ts uint64) *jorvikv1.Order {
 	if order == nil || order.record == nil || order.record.CommitTs > ts {
 		return nil
 	}
-	if order.record.StateCommitTs <= ts {
+	if order.record.GetChangeTS() <= ts {
 		return order.record
 	}
 	held := proto.CloneOf(order.record)
 	held.State, held.StateCommitTs = jorvikv1.OrderState_ORDER_STATE_HELD, 0
+	removeLaterChanges(held, ts)
 	return held
 }
 
@@ -196,5 +203,15 @@ func (r *replay) getHold(key *jorvikv1.HoldKey, ts uint64) *jorvikv1.Hold {
 	if record == nil || record.ShopperId != key.ShopperId {
 		return nil
 	}
-	return &jorvikv1.Hold{ShopperId: record.ShopperId, OrderId: record.OrderId, Amount: record.Amount, State: record.State}
+	return &jorvikv1.Hold{ShopperId: record.ShopperId, OrderId: record.OrderId, Amount: record.GetUnreleasedAmount(), State: record.State}
+}
+
+func (r *replay) computeSummary(saleID string, ts uint64) *jorvikv1.GetSaleSummaryResponse {
+	var records []*jorvikv1.Order
+	for _, order := range r.orders {
+		if order.record.GetSaleId() == saleID && order.record.CommitTs <= ts {
+			records = append(records, r.getRecord(order.id, ts))
+		}
+	}
+	return salesums.ComputeSummary(ts, records)
 }

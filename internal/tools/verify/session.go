@@ -34,7 +34,9 @@ var behaviors = []struct {
 	weight int
 	run    func(*session)
 }{
-	{220, (*session).placeWithRetries},
+	{178, (*session).placeWithRetries},
+	{40, (*session).changeHold},
+	{2, (*session).summarizeSale},
 	{50, (*session).placeBatch},
 	{80, (*session).placeAndRead},
 	{60, (*session).placeTwice},
@@ -86,7 +88,7 @@ func (r *Recording) sendThrough(gateway int, timeout time.Duration, request prot
 	ctx, cancel := context.WithTimeout(r.ctx, timeout)
 	defer cancel()
 	call := r.invoke(ctx, gateway, request)
-	if ts := max(call.getOutcome().GetCommitTs(), call.getRecord().GetStateCommitTs(), call.getAdjustmentTS()); ts > r.catalogTS {
+	if ts := max(call.getOutcome().GetCommitTs(), call.getRecord().GetChangeTS(), call.getAdjustmentTS()); ts > r.catalogTS {
 		// The commit must be absent from the first snapshot and present in the second.
 		r.timestamps.add(func(int) uint64 { return ts - 1 })
 		r.timestamps.add(func(int) uint64 { return ts })
@@ -143,9 +145,13 @@ func (s *session) placeTwice() {
 func (s *session) placeWithDifferentContents() {
 	order := s.newOrder(s.random)
 	other := proto.CloneOf(order)
-	switch s.random.IntN(4) {
+	switch s.random.IntN(5) {
 	case 0:
-		other.Amount, other.IsFree = other.Amount+1, false
+		if other.Amount, other.IsFree = other.Amount+1, false; other.Lines[0].Amount != nil {
+			*other.Lines[0].Amount++
+		}
+	case 3:
+		other.Metadata = map[string]string{"channel": "other"}
 	case 1:
 		other.Lines[0].Quantity++
 	case 2:
@@ -241,6 +247,15 @@ func (s *session) listOrders() {
 	// Other accounts have few orders, which keeps the history small.
 	shopper := underfundedCount + limitedCount + s.random.IntN(accountCount-underfundedCount-limitedCount)
 	s.send(&jorvikv1.ListOrdersRequest{ShopperId: s.formatID("shopper", shopper), PageSize: 1 + s.random.Int32N(20)})
+}
+
+func (s *session) summarizeSale() {
+	for range 10 {
+		if saleID := s.orders.pick(s.random).SaleId; saleID != "" {
+			s.send(&jorvikv1.GetSaleSummaryRequest{SaleId: saleID})
+			return
+		}
+	}
 }
 
 // createExistingRow must change nothing.

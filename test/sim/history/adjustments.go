@@ -15,8 +15,8 @@ type adjustment struct {
 	delta int64
 	// availability replaces key and delta for a SetAvailability.
 	availability *jorvikv1.SetAvailabilityRequest
-	// refund does the same for a RefundOrder.
-	refund *jorvikv1.RefundOrderRequest
+	// orderReturn does the same for a RefundOrder or a ReleaseOrder.
+	orderReturn jorvikv1.ReturnRequest
 	// sendInstant is the start of the first call that was not refused.
 	sendInstant Instant
 	// result is the first call to end with a final result.
@@ -62,8 +62,8 @@ func (c *checker) collectAdjustmentCommit(a *adjustment) {
 	if commitTS := getAdjustmentCommitTS(a.result); commitTS != 0 {
 		c.timeline.addObservation(a.result, commitTS)
 		c.timeline.addIssue(a.result, a.sendInstant, commitTS)
-		if a.refund != nil {
-			c.collectRefundCommit(a, commitTS)
+		if a.orderReturn != nil {
+			c.collectReturnCommit(a, commitTS)
 			return
 		}
 		for _, changed := range c.listAdjustedEntities(a) {
@@ -86,8 +86,8 @@ func (c *checker) listAdjustedEntities(a *adjustment) (entities []*entity) {
 }
 
 func (c *checker) checkAdjustmentRejection(a *adjustment) {
-	if a.refund != nil {
-		c.checkRefundRejection(a)
+	if a.orderReturn != nil {
+		c.checkReturnRejection(a)
 		return
 	}
 	adjusted := c.listAdjustedEntities(a)

@@ -21,8 +21,8 @@ const (
 	SingleRedemption   Promise = "a coupon is redeemed at most once"
 	ConsistentSnapshot Promise = "a snapshot holds exactly the commits at or below it"
 	CompleteFeed       Promise = "a feed has every change up to its cursor, and no state goes backward"
-	HoldDeadline       Promise = "a capture precedes expires_at, and an expiry does not"
-	RefundWithinOrder  Promise = "refunds follow a capture, and do not exceed the order"
+	HoldDeadline       Promise = "a capture or an extension precedes expires_at, and an expiry does not"
+	ReturnsWithinOrder Promise = "releases precede a capture, refunds follow it, and together they do not exceed the order"
 	RealTimeOrder      Promise = "timestamps and answers follow real time"
 	TrueRejection      Promise = "a rejection's reason was true"
 	OnSale             Promise = "an order commits only while its items are on sale"
@@ -80,8 +80,8 @@ func (c *checker) collectCalls() {
 		case *jorvikv1.SetAvailabilityRequest:
 			c.collectAdjustment(call, request.RequestId, entityKey{}, 0)
 			c.adjustments[request.RequestId].availability = request
-		case *jorvikv1.RefundOrderRequest:
-			c.collectRefund(call, request)
+		case jorvikv1.ReturnRequest:
+			c.collectReturn(call, request)
 		case *jorvikv1.CreateItemsRequest, *jorvikv1.CreateAccountsRequest, *jorvikv1.CreateCouponsRequest:
 			c.collectCreation(call)
 		case *jorvikv1.WatchOrdersRequest:
@@ -103,6 +103,9 @@ func (c *checker) collectCommits() {
 	for _, each := range getSortedValues(c.adjustments) {
 		c.collectAdjustmentCommit(each)
 	}
+	for _, each := range getSortedValues(c.orders) {
+		c.collectRemainder(each)
+	}
 }
 
 func (c *checker) checkReplay() {
@@ -112,7 +115,7 @@ func (c *checker) checkReplay() {
 	}
 	for _, each := range getSortedValues(c.orders) {
 		c.checkLimits(each)
-		c.checkRefundTotals(each)
+		c.checkReturnTotals(each)
 		c.checkAvailability(each)
 	}
 }
@@ -126,7 +129,7 @@ func (c *checker) checkAnswers() {
 		case readRequest:
 			c.checkRead(call, request)
 		default:
-			c.checkAnsweredRefunds(call)
+			c.checkAnsweredOrder(call)
 		}
 	}
 	for _, each := range getSortedValues(c.orders) {

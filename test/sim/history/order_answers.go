@@ -1,6 +1,7 @@
 package history
 
 import (
+	"math"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -16,6 +17,12 @@ func (c *checker) checkOrderErrors(o *order) {
 		if call.isInconclusive() {
 			continue
 		}
+		if request, isExtension := call.Request.(*jorvikv1.ExtendHoldRequest); isExtension {
+			if !c.isExtensionAnswerValid(o, call, request) {
+				c.report(HoldDeadline, "%v, but the order ends as {%v}", call, o.getRecordAt(math.MaxUint64))
+			}
+			continue
+		}
 		if _, isCapture := call.Request.(*jorvikv1.CaptureOrderRequest); isCapture && call.hasCode(codes.FailedPrecondition) && c.mayHaveTimedOut(o, call) {
 			continue
 		}
@@ -25,10 +32,10 @@ func (c *checker) checkOrderErrors(o *order) {
 	}
 }
 
-// mayHaveTimedOut reports whether o was never captured, and the oracle can have reached its expires_at during call.
+// mayHaveTimedOut reports whether o was never captured, and the oracle can have reached its last expires_at during call.
 func (c *checker) mayHaveTimedOut(o *order, call *Call) bool {
 	return o.record.GetExpiresAt() != nil && o.record.State != stateCaptured &&
-		c.timeline.findCeiling(call.End) >= uint64(keyspace.NewTimestamp(o.record.ExpiresAt.AsTime()))
+		c.timeline.findCeiling(call.End) >= uint64(keyspace.NewTimestamp(o.getRecordAt(math.MaxUint64).ExpiresAt.AsTime()))
 }
 
 // findBrokenPromise returns the empty Promise if the answer to call is valid.

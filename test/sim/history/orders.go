@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -37,8 +38,9 @@ type order struct {
 	recordCall *Call
 	// placement is a PlaceOrder call that received a commit or a rejection.
 	placement *Call
-	// refunds are the committed ones, which record leaves out.
-	refunds []*adjustment
+	// returns are the committed refunds and releases. record leaves them out, and the extensions too.
+	returns    []*adjustment
+	extensions []extension
 }
 
 func (c *checker) getOrder(id string) *order {
@@ -77,10 +79,16 @@ func (c *checker) collectOutcome(o *order, call *Call, outcome *jorvikv1.Outcome
 
 func (c *checker) collectRecord(o *order, call *Call, record *jorvikv1.Order) {
 	c.collectOutcome(o, call, &jorvikv1.Outcome{Status: statusCommitted, CommitTs: record.CommitTs})
-	if record.RefundCommitTs != 0 {
-		c.timeline.addObservation(call, record.RefundCommitTs)
+	if returnTS := max(record.RefundCommitTs, record.ReleaseCommitTs); returnTS != 0 {
+		c.timeline.addObservation(call, returnTS)
 		record = proto.CloneOf(record)
 		record.RefundedAmount, record.ReturnedLines, record.RefundCommitTs = 0, nil, 0
+		record.ReleasedAmount, record.ReleasedLines, record.ReleaseCommitTs = 0, nil, 0
+	}
+	if record.ExtensionCommitTs != 0 {
+		c.collectExtension(o, call, record)
+		record = proto.CloneOf(record)
+		record.ExpiresAt, record.OriginalExpiresAt, record.ExtensionCommitTs = record.OriginalExpiresAt, nil, 0
 	}
 	switch {
 	case o.record == nil, o.record.State == stateHeld && record.State != stateHeld:
@@ -138,6 +146,7 @@ func (c *checker) collectOrderCommits(o *order) {
 		c.report(ConsistentSnapshot, "%v, but no read returned the order", o.outcomeCall)
 	case status == statusCommitted:
 		c.collectPlacement(o)
+		c.collectExtensionCommits(o)
 		c.collectTransition(o)
 	}
 }
@@ -154,7 +163,7 @@ func (c *checker) collectPlacement(o *order) {
 
 // collectTransition collects the capture, cancellation or expiry of a committed order.
 func (c *checker) collectTransition(o *order) {
-	if !consistency.HasTimelyState(o.record) {
+	if !consistency.HasTimelyState(o.getRecordAt(math.MaxUint64)) {
 		c.report(HoldDeadline, "{%v}", o.record)
 	}
 	if o.record.State == stateHeld {
@@ -166,9 +175,6 @@ func (c *checker) collectTransition(o *order) {
 	}
 	if o.record.State == stateExpired {
 		requestInstant = o.findPlacements()[0].Start
-	}
-	if o.record.State.IsReleased() {
-		c.addOrderChanges(o, getContents(o.record), o.record.StateCommitTs, +1)
 	}
 	if requestInstant > o.recordCall.End {
 		c.report(RequestedEffect, "order %q is %v before any call requested that: %v", o.id, o.record.State, o.recordCall)
@@ -212,10 +218,12 @@ func (o *order) getRecordAt(timestamp uint64) *jorvikv1.Order {
 	if o.record == nil || timestamp < o.record.CommitTs {
 		return nil
 	}
-	if o.record.State != stateHeld && timestamp >= o.record.StateCommitTs {
-		return o.addRefundsUpTo(timestamp)
+	record := proto.CloneOf(o.record)
+	if timestamp < record.StateCommitTs {
+		record.State, record.StateCommitTs = stateHeld, 0
 	}
-	held := proto.CloneOf(o.record)
-	held.State, held.StateCommitTs = stateHeld, 0
-	return held
+	record.RefundedAmount, record.ReturnedLines, record.RefundCommitTs = o.sumReturnsUpTo(timestamp, isRefund)
+	record.ReleasedAmount, record.ReleasedLines, record.ReleaseCommitTs = o.sumReturnsUpTo(timestamp, isRelease)
+	o.addExtensionUpTo(record, timestamp)
+	return record
 }

@@ -25,6 +25,8 @@ func getRows(response proto.Message) *jorvikv1.ReadSnapshotResponse {
 		return &jorvikv1.ReadSnapshotResponse{SnapshotTs: r.SnapshotTs, Orders: r.Orders}
 	case *jorvikv1.ListHoldsResponse:
 		return &jorvikv1.ReadSnapshotResponse{SnapshotTs: r.SnapshotTs, Holds: r.Holds}
+	case *jorvikv1.GetSaleSummaryResponse:
+		return &jorvikv1.ReadSnapshotResponse{SnapshotTs: r.SnapshotTs}
 	default:
 		return response.(*jorvikv1.ReadSnapshotResponse)
 	}
@@ -74,6 +76,9 @@ func (c *checker) checkRead(call *Call, request readRequest) {
 	case call.Err != nil:
 		c.report(DocumentedError, "%v", call)
 	default:
+		if summary, isSummary := request.(*jorvikv1.GetSaleSummaryRequest); isSummary {
+			c.checkSummary(call, summary.SaleId)
+		}
 		actual := getRows(call.Response)
 		expected := c.computeRows(call, c.getRequestedKeys(request, actual.SnapshotTs))
 		if missing, unexpected := compareRows(expected, actual); len(missing)+len(unexpected) > 0 {
@@ -166,7 +171,7 @@ func (c *checker) computeRows(call *Call, keys *jorvikv1.ReadSnapshotRequest) *j
 	}
 	for _, key := range keys.HoldKeys {
 		if record := c.findRecordAt(key.OrderId, timestamp); record != nil && record.ShopperId == key.ShopperId {
-			rows.Holds = append(rows.Holds, &jorvikv1.Hold{ShopperId: key.ShopperId, OrderId: key.OrderId, Amount: record.Amount, State: record.State})
+			rows.Holds = append(rows.Holds, &jorvikv1.Hold{ShopperId: key.ShopperId, OrderId: key.OrderId, Amount: record.Amount - record.ReleasedAmount, State: record.State})
 		}
 	}
 	return rows

@@ -45,8 +45,8 @@ func decodeRequestJSON(data []byte, request proto.Message) error {
 	if proto.Size(request) == 0 {
 		return nil // Like an empty body, it fails the validation of its ID.
 	}
-	if _, isRefund := request.(*jorvikv1.RefundOrderRequest); isRefund {
-		return checkRefundAmount(data)
+	if _, isReturn := request.(jorvikv1.ReturnRequest); isReturn {
+		return checkReturnedAmount(data)
 	}
 	var given requiredNumbers
 	if err := json.Unmarshal(data, &given); err != nil {
@@ -66,8 +66,8 @@ func decodeRequestJSON(data []byte, request proto.Message) error {
 	return nil
 }
 
-// checkRefundAmount refuses a null amount. A refund of units alone may omit the field.
-func checkRefundAmount(data []byte) error {
+// checkReturnedAmount refuses a null amount. A refund or release of units alone may omit the field.
+func checkReturnedAmount(data []byte) error {
 	var given struct {
 		Amount json.RawMessage `json:"amount"`
 	}
@@ -96,8 +96,8 @@ func hasZeroInRequiredNumber(request proto.Message) bool {
 		return request.Amount == 0
 	case *jorvikv1.BatchPlaceOrdersRequest:
 		return slices.ContainsFunc(request.Orders, func(order *jorvikv1.PlaceOrderRequest) bool { return order.Amount == 0 })
-	case *jorvikv1.RefundOrderRequest:
-		return request.Amount == 0
+	case jorvikv1.ReturnRequest:
+		return request.GetAmount() == 0
 	case adjustmentRequest:
 		return request.GetDelta() == 0
 	case *jorvikv1.CreateItemsRequest:

@@ -42,6 +42,8 @@ type Config struct {
 	Logger   *slog.Logger
 	// CheckReady gives the answer of /readyz.
 	CheckReady func() error
+	// GetRunningSale must not wait for the cluster.
+	GetRunningSale func() SaleReport
 
 	Orders  jorvikv1.OrderServiceServer
 	Catalog jorvikv1.CatalogServiceServer
@@ -103,6 +105,7 @@ func (s *Server) newHandler() http.Handler {
 		w.Header().Set("Content-Type", "application/json")
 		_ = json.NewEncoder(w).Encode(s.Traffic.GetReport())
 	})))
+	mux.Handle("GET /sale.json", s.requireRole(security.RoleRead, http.HandlerFunc(s.serveSaleReport)))
 
 	api := s.requireRole(security.RoleStock, s.checkCluster(s.newTranscoder()))
 	return s.refuseOtherOrigins(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -98,6 +98,8 @@ type ItemRate struct {
 type Report struct {
 	Samples  []Sample   `json:"samples"`
 	HotItems []ItemRate `json:"hot_items"`
+	// SaleID is that of the latest orders that had one.
+	SaleID string `json:"sale_id"`
 }
 
 // Recorder counts the answers of one gateway.
@@ -119,6 +121,9 @@ type Recorder struct {
 	mutex      sync.Mutex
 	itemCounts map[string]*int
 	report     Report
+	// saleID is that of most of the last interval's sampled orders, if one has a majority. saleLead is its lead in that vote.
+	saleID   string
+	saleLead int
 }
 
 // NewRecorder returns a recorder whose first interval starts now.
@@ -228,10 +233,19 @@ func classifyError(err error) ResultKind {
 	}
 }
 
-// SampleItems counts the items of a request that AddAnswer has selected.
+// SampleItems counts the sale and the items of a request that AddAnswer has selected.
 func (r *Recorder) SampleItems(request *jorvikv1.PlaceOrderRequest) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	switch {
+	case request.SaleId == "":
+	case request.SaleId == r.saleID:
+		r.saleLead++
+	case r.saleLead > 0:
+		r.saleLead--
+	case schema.ValidateIdentifier("sale_id", request.SaleId) == nil:
+		r.saleID, r.saleLead = strings.Clone(request.SaleId), 1
+	}
 	for _, line := range request.Lines {
 		if count, isTracked := r.itemCounts[line.ItemId]; isTracked {
 			*count++
@@ -249,6 +263,7 @@ func (r *Recorder) CloseSample(now time.Time) {
 	r.mutex.Lock()
 	itemCounts, samples := r.itemCounts, r.report.Samples
 	r.itemCounts = make(map[string]*int, len(itemCounts))
+	r.report.SaleID, r.saleLead = r.saleID, 0
 	r.mutex.Unlock()
 	orderMetrics.addCounts(&counts)
 
@@ -266,7 +281,7 @@ func (r *Recorder) CloseSample(now time.Time) {
 		HotItems: r.updateItemRates(itemCounts, float64(samplingPeriod)/seconds),
 	}
 	r.mutex.Lock()
-	r.report = report
+	r.report.Samples, r.report.HotItems = report.Samples, report.HotItems
 	r.mutex.Unlock()
 }
 

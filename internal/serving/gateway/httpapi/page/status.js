@@ -155,6 +155,23 @@ async function refreshItems() {
   ], { emptyText: "No recent orders." });
 }
 
+const SALE_CATEGORIES = ["held", "captured", "cancelled", "expired", "released", "refunded"];
+
+// The gateway shares one summary among all viewers, and renews a large one less often. A failure is no warning about the cluster.
+async function refreshSale() {
+  const sale = await fetchJSON("sale.json").catch((error) => {
+    if (error instanceof LoginError) throw error;
+    return { error: error.message };
+  });
+  const age = sale.totals && `cluster, ${(sale.age_ms / 1000).toFixed(0)} s old`;
+  getElement("sale-note").textContent = [sale.sale_id, age].filter(Boolean).join(" · ");
+  renderTable("sale", sale.totals ? SALE_CATEGORIES : [], [
+    ["State", (category) => category],
+    ["Units", (category) => formatCount(sale.totals[`${category}_units`]), "number"],
+    ["Amount", (category) => formatCount(sale.totals[`${category}_amount`]), "number"],
+  ], { emptyText: sale.error || (sale.sale_id ? "Waiting for the first summary." : "No order with a sale_id has reached this gateway.") });
+}
+
 async function refreshCluster() {
   const cluster = await fetchJSON("v1/status");
   const { nodes, shards } = cluster;
@@ -206,7 +223,7 @@ function renderHealth(state, warnings) {
 // result is that of the last refresh. figuresAt is the start of the refresh whose figures are shown, and
 // requestedAt that of the open one. Each is null if there is none.
 const createSource = () => ({ result: null, figuresAt: null, requestedAt: null });
-const sources = { traffic: createSource(), item: createSource(), cluster: createSource() };
+const sources = { traffic: createSource(), item: createSource(), sale: createSource(), cluster: createSource() };
 let wasTokenAccepted = false;
 let isTokenRefused = false;
 
@@ -250,7 +267,7 @@ async function pollSource(name, refresh, getDelay) {
     try {
       source.result = await refresh();
       source.figuresAt = source.requestedAt;
-      wasTokenAccepted ||= name !== "item"; // Without hot items, that source sends no request.
+      wasTokenAccepted ||= name === "traffic" || name === "cluster"; // The others may succeed without an answer.
     } catch (error) {
       if (error instanceof LoginError) requestLogin(error);
       clearFigures(name);
@@ -266,6 +283,7 @@ async function pollSource(name, refresh, getDelay) {
 
 pollSource("traffic", refreshTraffic, () => 500);
 pollSource("item", refreshItems, () => 1000);
+pollSource("sale", refreshSale, () => 1000);
 // The status of a large cluster takes longer, and is requested less often.
 pollSource("cluster", refreshCluster, (duration) => Math.min(Math.max(5 * duration, 250), 2000));
 setInterval(renderResults, 100);
