@@ -137,3 +137,13 @@ The same visitor produces the terms on both paths. If the sum is not zero, the f
 | `TestScanLimitFollowsTheLatencyOfTransactions` | Adds a slow network. Its last phase is half as long, so that its queue lasts. |
 | `TestAuditFailsWithoutAnyInternalRow` | Shares its cluster's contents with a new test, and one order has a coupon. |
 | `BenchmarkSale` | Sets the time functions, as a server does |
+
+## A follower that applied slower than it logged
+
+While nine separate machines were filled at 4 million rows a second, one follower had less CPU than its leaders. It kept 12 GB of unapplied log against a budget of 2 GiB, filled its disk, and stayed stuck.
+A follower had refused entries only while the write buffer paused it, and only by its own group's size. Other servers kept up to 4 GB of free log files, because one was deleted for each new segment.
+
+- A follower now refuses entries by the growth of its server's log since its first unapplied commit, whatever delays it.
+- That alone would let it fall behind the leader's log, and a nearly full disk has no room for a snapshot. So a leader delays each list of restored rows by 750 ms while a working follower lags.
+  Dropping the list would rely on the router's resend, and a list could then time out. A queue would need to recognize those resends.
+- Free files beyond a quarter of the budget are deleted, five a second.

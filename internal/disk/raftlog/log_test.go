@@ -204,3 +204,21 @@ func TestConcurrentGroupsOnDisk(t *testing.T) {
 	require.NoError(t, l.Close())
 	runtime.Wait()
 }
+
+func TestFreeFilesOfALongLogAreDeletedWithoutFurtherWrites(t *testing.T) {
+	n, id := newTestNode(t, 1), newGroupID(1)
+	const entryCount, entrySize = 200, 12000
+	for index := uint64(1); index <= entryCount+10; index++ {
+		write := newEntryWrite(index, entrySize)
+		if index > entryCount {
+			write.Truncate = index
+		}
+		n.appendAndWait(id, write)
+	}
+	require.Greater(t, n.getDiskUsage(), int64(entryCount*entrySize*3/4))
+	n.simulator.RunFor(time.Minute)
+	require.Less(t, n.getDiskUsage(), n.log.config.SizeBudget)
+	expected := readModel(t, n.log)
+	n.restartAfterPowerLoss()
+	require.Equal(t, expected, readModel(t, n.log))
+}

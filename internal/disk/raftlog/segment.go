@@ -14,6 +14,8 @@ const (
 	minSegmentSize     = 512 << 10
 	// minFreeFileCount is the number of free files that an idle log keeps.
 	minFreeFileCount = 1
+	// surplusRemovalInterval paces the deletion of free files, because large deletions stall the other writes to a disk.
+	surplusRemovalInterval = 200 * time.Millisecond
 )
 
 // segment is a sequence of durable frames in one file. Log.mutex guards it.
@@ -167,24 +169,49 @@ func (l *Log) maintainSegments(now time.Duration) {
 		w.targetSize = min(w.targetSize*4, l.config.SegmentSize)
 	}
 
-	l.mutex.Lock()
-	var healthyCount int
-	var healthySize int64
-	for _, file := range l.free {
-		if !file.isFaulty {
-			healthyCount++
-			healthySize += file.size
-		}
-	}
-	hasFaultyFile := healthyCount < len(l.free)
-	l.mutex.Unlock()
-	if healthyCount == 0 {
+	free := l.countFreeFiles()
+	if free.healthyCount == 0 {
 		l.prepareFreeFile()
 	}
-	if hasFaultyFile || healthyCount > minFreeFileCount && (isIdle || healthySize > l.config.SizeBudget) {
-		l.removeFreeFile(hasFaultyFile)
+	if free.hasFaultyFile || free.healthyCount > minFreeFileCount && isIdle {
+		l.removeFreeFile(free.hasFaultyFile, func() {})
 	}
+	l.removeSurplusFiles()
 	l.relocateStalledGroups()
+}
+
+type freeFileCounts struct {
+	healthyCount  int
+	healthySize   int64
+	hasFaultyFile bool
+}
+
+func (l *Log) countFreeFiles() (counts freeFileCounts) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, file := range l.free {
+		if !file.isFaulty {
+			counts.healthyCount++
+			counts.healthySize += file.size
+		}
+	}
+	counts.hasFaultyFile = counts.healthyCount < len(l.free)
+	return counts
+}
+
+// removeSurplusFiles deletes free files until they take at most a quarter of the budget, even if no further segment starts.
+func (l *Log) removeSurplusFiles() {
+	free := l.countFreeFiles()
+	if l.writer.isRemovingSurplus || free.healthyCount <= minFreeFileCount || free.healthySize <= l.config.SizeBudget/4 {
+		return
+	}
+	l.writer.isRemovingSurplus = true
+	l.removeFreeFile(false, func() {
+		l.loop.After(surplusRemovalInterval, func() {
+			l.writer.isRemovingSurplus = false
+			l.removeSurplusFiles()
+		})
+	})
 }
 
 // prepareFreeFile creates the next segment's file in the background, so that no
@@ -208,9 +235,8 @@ func (l *Log) prepareFreeFile() {
 	}, func() { l.writer.isPreparing = false })
 }
 
-// removeFreeFile deletes one file per segment, because large deletions stall
-// the other writes to a disk.
-func (l *Log) removeFreeFile(isFaulty bool) {
+// removeFreeFile deletes one file in the background, and then calls done on the log's loop.
+func (l *Log) removeFreeFile(isFaulty bool, done func()) {
 	l.loop.Background(func() {
 		_ = l.runIO(func() error {
 			if file := l.popFreeFile(isFaulty); file != nil {
@@ -220,5 +246,5 @@ func (l *Log) removeFreeFile(isFaulty bool) {
 			}
 			return nil
 		})
-	}, func() {})
+	}, done)
 }

@@ -32,6 +32,8 @@ type writer struct {
 	endFile      endFile
 	isPreparing  bool
 	isRelocating bool
+	// isRemovingSurplus is set from a deletion of removeSurplusFiles until the next may start.
+	isRemovingSurplus bool
 }
 
 // schedule registers the records just added to the pending batch. The caller

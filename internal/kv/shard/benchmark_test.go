@@ -196,3 +196,5 @@ func BenchmarkShard(b *testing.B) {
 		})
 	}
 }
+
+func (s *directShard) HasLaggingFollower() bool { return false }

@@ -52,6 +52,8 @@ type harness struct {
 	isQuorumLost  bool
 	pendingRounds []func()
 
+	hasLaggingFollower bool
+
 	// While isOracleSilent, calls of the oracle collect in oracleCalls.
 	isOracleSilent bool
 	oracleCalls    []func(keyspace.Timestamp, error)
@@ -126,6 +128,7 @@ func (h *harness) Confirm(done func()) {
 	}
 }
 
+func (h *harness) HasLaggingFollower() bool  { return h.hasLaggingFollower }
 func (h *harness) GetAppliedIndex() uint64   { return 0 }
 func (h *harness) ObserveCommit(_, _ uint64) {}
 

@@ -179,7 +179,7 @@ func (l *leader) handleHashed(r *request, keyHash uint64) {
 	case r.Op.IsCommitList():
 		l.commitListed(r)
 	case r.Op == kv.OpRestoreList:
-		l.restoreListed(r)
+		l.startRestoreList(r)
 	case r.Op.IsRead():
 		l.startRead(r)
 	case r.Op == kv.OpReadSettled:

@@ -1,11 +1,24 @@
 package shard
 
 import (
+	"github.com/jorvik-market/jorvik/internal/base/flow"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/wire"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/kv/mvcc"
 )
+
+// restoreDelay slows a restore to the pace of a lagging follower. It ends before the router repeats the command.
+const restoreDelay = flow.ResendInterval * 3 / 4
+
+func (l *leader) startRestoreList(r *request) {
+	if !l.machine.group.HasLaggingFollower() {
+		l.restoreListed(r)
+		return
+	}
+	delayed := *r
+	l.machine.loop.After(restoreDelay, func() { l.run(func() { l.restoreListed(&delayed) }) })
+}
 
 // restoreListed evaluates an OpRestore for each row that r lists. The reply has the indexes of the rows that need
 // a command of their own: those of another shard, and those that need the disk, wait for a lock or are malformed.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/jorvik-market/jorvik/internal/base/flow"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
@@ -52,4 +53,18 @@ func TestRestoreListNamesTheRowsThatNeedTheirOwnCommand(t *testing.T) {
 
 	h.writeCheckpoint()
 	require.Equal(t, []byte{0}, h.restoreList(newRestoredValue("third")), "only the disk shows that the key is absent")
+}
+
+func TestRestoreListWaitsWhileAFollowerLags(t *testing.T) {
+	h, row := newHarness(t, 2), newRestoredValue("row")
+	h.hasLaggingFollower = true
+	command := newCommand(kv.OpRestoreList, row.Key, 0)
+	command.Value = kv.RestoreList{}.Append(&row)
+	id := h.send(command)
+	h.requireStock(2, h.send(newStockRead(10)))
+	h.RunFor(flow.ResendInterval / 2)
+	h.requireNoReply(id)
+	h.RunFor(flow.ResendInterval / 3)
+	h.requireStatus(kv.StatusOK, id)
+	h.requireStatus(kv.StatusExists, h.send(newCommand(kv.OpInspect, row.Key, 0)))
 }

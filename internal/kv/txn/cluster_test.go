@@ -245,3 +245,5 @@ func visitCommands(message simenv.Message, visit func(*kv.Command)) {
 		}
 	})
 }
+
+func (g *delayGroup) HasLaggingFollower() bool { return false }

@@ -56,6 +56,10 @@ func (g *machineGroup) Confirm(done func()) {
 
 func (g *machineGroup) GetAppliedIndex() uint64 { return g.replica.applied.Index }
 
+func (g *machineGroup) HasLaggingFollower() bool {
+	return g.getServingLeadership() != nil && g.replica.hasLaggingFollower()
+}
+
 func (g *machineGroup) ObserveCommit(term, index uint64) {
 	r, commit := g.replica, entryID{Index: index, Term: term}
 	if r.machineGroup != g || r.leaderID != 0 || r.phase != phaseLoaded && r.phase != phaseStopped {

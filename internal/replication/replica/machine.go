@@ -62,6 +62,8 @@ type Group interface {
 	Confirm(done func())
 	// GetAppliedIndex returns the index of the last applied entry, which during Apply is that proposal's.
 	GetAppliedIndex() uint64
+	// HasLaggingFollower reports whether a leader's bulk writes should wait, so that no working follower needs a snapshot.
+	HasLaggingFollower() bool
 	// ObserveCommit takes in an entry that a client knows to be committed. A replica without
 	// a leader whose log ends before it does not lead or survive without it (R4).
 	ObserveCommit(term, index uint64)

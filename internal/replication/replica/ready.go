@@ -120,7 +120,7 @@ func (r *replica) receiveFromLeader(sender keyspace.Replica, message *raftpb.Mes
 			r.requestMembership(sender)
 		}
 	}
-	isFull := r.host.isLogBacklogged.Load() || r.isApplyPaused && r.log.Size() > r.config.Log.SizeBudget/4
+	isFull := r.host.isLogBacklogged.Load() || r.hasLongApplyBacklog()
 	if isFull && len(message.Entries) > 0 || message.GetType() == raftpb.MsgApp && r.host.isLogStalled.Load() {
 		pathAppendRefused.Record()
 		return
