@@ -6,7 +6,7 @@
 
 **Cause.** S15 ran only at the start of a process, and a peer took any process that echoed its token for the newest.
 
-**Fix.** [S29](../../docs/histories.md#resumed-images-s29). Peers remember replaced processes and refuse them. Heartbeats carry a round, the first process heard, and the
+**Fix.** [S29](../../docs/recovery.md#resumed-images-s29). Peers remember replaced processes and refuse them. Heartbeats carry a round, the first process heard, and the
 monotonic time, from which a process learns that it has been set back, also if no restart followed the image. It then runs S15 again. That also stops an image that led
 two voters from appending in its old term, which the test showed it to do.
 
@@ -23,7 +23,7 @@ connections break in both. A must wait, so any fix makes B wait too, although B 
 
 **An attempt that was built and not kept.** A process whose tick was over 5 s late ran S15 again, and its replicas sent nothing until then. In the simulation an image that was resumed
 after 6 s waited for server 1. Pauses of a minute of one, two or all servers needed no operator, also beside a demoted one. But B waited for `declare-lost`: a pause beside a death
-is not among the [promised waits](../../docs/recovery.md#when-a-group-waits). An image that was resumed after 1 s still voted. Every threshold leaves such an interval, and without one
+is not among the [promised waits](../../docs/runbook.md). An image that was resumed after 1 s still voted. Every threshold leaves such an interval, and without one
 each vote needs every voter.
 
 The hypervisor knows the difference, and can announce a new VM generation ID. That event is optional and asynchronous, so a vote can precede it. It was not tried.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/loop"
+	"github.com/jorvik-market/jorvik/internal/base/runbook"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 	"github.com/jorvik-market/jorvik/internal/replication/replica"
 )
@@ -50,16 +51,18 @@ func (s *Server) CheckReady() error {
 	a := &s.agent
 	switch {
 	case a.isDraining.Load():
-		return errors.New("the node is shutting down")
+		return runbook.ShuttingDown.Errorf("the node is shutting down")
 	case s.getIdentity().IsSuspended():
-		return fmt.Errorf("the node is %s", s.getIdentity().describeSuspension())
+		return runbook.Suspended.Errorf("the node is %s", s.getIdentity().describeSuspension())
 	case errors.Is(s.client.GetClusterMismatch(), ErrClusterReplaced):
-		return fmt.Errorf("%w; this server can join that cluster only on an empty data directory, so keep its present one", s.client.GetClusterMismatch())
+		return fmt.Errorf("%w; this server can join that cluster only on an empty data directory, so keep its present one",
+			s.client.describeClusterMismatch())
 	case s.GetClusterID() == 0:
 		const advice = "set --cluster-id or JORVIK_CLUSTER_ID to the ID that `jorvik status` shows, or run `jorvik init` for a new cluster"
-		return fmt.Errorf("the node has not joined a cluster; %w", s.client.ExplainSilence(advice))
+		return runbook.NoClusterID.Errorf("the node has not joined a cluster; %w", s.client.ExplainSilence(advice))
 	case !s.HasJoined():
-		return fmt.Errorf("the node has not joined cluster %s; %w", s.GetClusterID(), s.client.ExplainSilence("check --join and --cluster-id"))
+		return runbook.NotJoined.Errorf("the node has not joined cluster %s; %w",
+			s.GetClusterID(), s.client.ExplainSilence("check --join and --cluster-id"))
 	}
 	if err := s.host.CheckReadiness(); err != nil {
 		return s.client.addSilenceCause(err)
@@ -68,9 +71,9 @@ func (s *Server) CheckReady() error {
 		return nil
 	}
 	if shard := a.recoveringShard.Load(); shard != 0 {
-		return fmt.Errorf("the node's replica of shard %d is being created or rebuilt", shard)
+		return runbook.ReplicaCatchingUp.Errorf("the node's replica of shard %d is being created or rebuilt", shard)
 	}
-	return s.client.addSilenceCause(errors.New("the metadata leader has not answered yet"))
+	return s.client.addSilenceCause(runbook.NoMetadataLeader.Errorf("the metadata leader has not answered yet"))
 }
 
 // StartDraining makes the node unready, so that placement sends it no leadership.
@@ -211,7 +214,7 @@ func (a *agent) buildReport() NodeReport {
 		hosted := ReplicaReport{ShardID: status.Descriptor.ID, ReplicaID: status.ReplicaID, IsCorrupt: status.IsCorrupt}
 		hosted.IsDamaged = status.IsDamaged
 		if status.BlockingError != nil {
-			hosted.BlockingError = fmt.Sprintf("%v; %s", status.BlockingError, recovery.GetRemedy(status.BlockingError))
+			hosted.BlockingError = recovery.ExplainError("", status.BlockingError).Error()
 		}
 		if status.IsLeader {
 			hosted.Leadership = newLeadershipReport(status)

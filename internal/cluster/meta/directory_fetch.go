@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/runbook"
 	"github.com/jorvik-market/jorvik/internal/cluster/directory"
 )
 
@@ -85,7 +86,8 @@ func (c *Client) requestFetch() {
 // CheckReady returns nil once the directory has been fetched.
 func (c *Client) CheckReady() error {
 	if _, version := c.GetRoutes(); version == 0 {
-		return fmt.Errorf("the shard directory has not been fetched; %w", c.ExplainSilence("check --join, --cluster-id and that `jorvik init` has finished"))
+		return runbook.ClusterUnreachable.Errorf("the shard directory has not been fetched; %w",
+			c.ExplainSilence("check --join, --cluster-id and that `jorvik init` has finished"))
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/runbook"
 	"github.com/jorvik-market/jorvik/internal/cluster/directory"
 	"github.com/jorvik-market/jorvik/internal/cluster/placement"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
@@ -64,7 +65,7 @@ type ShardStatus struct {
 	SizeBytes int64
 	// RecordedCommit is the newest commit that the metadata group has recorded, or zero.
 	RecordedCommit recovery.EntryID `json:",omitzero"`
-	// BlockingError says why a shard without a leader cannot recover by itself, and what helps.
+	// BlockingError says why a shard without a leader cannot recover by itself, as "[CODE] REASON; REMEDY".
 	BlockingError string `json:",omitzero"`
 }
 
@@ -154,8 +155,10 @@ func (l *leader) findBlockingError(shard *directory.Record) string {
 	if shard.Term == 0 || absentCount < len(shard.Replicas) {
 		return ""
 	}
-	return fmt.Sprintf("none of the servers at %v has its replica, so their directories are empty or older than the shard; "+
-		"bring back a disk that has the shard, or restore a backup into a new cluster", keyspace.ListAddresses(shard.Replicas))
+	return runbook.ReplicasAbsent.Format(fmt.Sprintf(
+		"none of the servers at %v has its replica, so their directories are empty or older than the shard; "+
+			"bring back a disk that has the shard, or restore a backup into a new cluster",
+		keyspace.ListAddresses(shard.Replicas)))
 }
 
 // findUnlistedBlockingErrors returns a blocking error that a live node reports for each shard that the directory lacks.

@@ -21,6 +21,8 @@ import (
 	"time"
 
 	"github.com/spf13/pflag"
+
+	"github.com/jorvik-market/jorvik/internal/base/runbook"
 )
 
 // The files of a certificate directory.
@@ -114,7 +116,9 @@ func (c Credentials) CheckExpiry() error {
 		c = *cmp.Or(c.reloaded.Load(), &c)
 	}
 	if !c.ExpiresAt.IsZero() && time.Now().After(c.ExpiresAt) {
-		return fmt.Errorf("the certificate chain in --cert-dir expired at %s; renew it, and send the process SIGHUP", c.ExpiresAt.Format(time.RFC3339))
+		return runbook.CertificateExpired.Errorf(
+			"the certificate chain in --cert-dir expired at %s; renew it, and send the process SIGHUP",
+			c.ExpiresAt.Format(time.RFC3339))
 	}
 	return nil
 }

@@ -4,12 +4,12 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/runbook"
 )
 
 // certificateFailureLifetime outlasts the time between two dials of a peer that the process waits for.
@@ -33,7 +33,8 @@ func (t *TCP) CheckCertificates() error {
 	if expired := slices.DeleteFunc(slices.Clone(peers), func(peer keyspace.Address) bool { return !IsCertificateExpired(t.certificateFailures[peer].err) }); len(expired) > 0 {
 		peers, remedy = expired, "those servers are running and not lost, so check the clocks, or renew their certificates and restart them"
 	}
-	return fmt.Errorf("the TLS handshake with %v fails (%w); %s", peers, t.certificateFailures[peers[0]].err, remedy)
+	return runbook.CertificateRejected.Errorf("the TLS handshake with %v fails (%w); %s",
+		peers, t.certificateFailures[peers[0]].err, remedy)
 }
 
 // IsCertificateExpired reports whether err rejects a certificate that is outside its validity period.

@@ -209,7 +209,7 @@ func TestKnownBugMembershipOfAStoppedCopyNeedsARestart(t *testing.T) {
 				for _, n := range []*testNode{diverged, c.nodes[3], c.nodes[4]} {
 					n.start()
 				}
-				require.False(t, c.tryWrite(0, 15*time.Second), "the limit is gone; update README.md and docs/histories.md")
+				require.False(t, c.tryWrite(0, 15*time.Second), "the limit is gone; update docs/known-issues.md and docs/recovery.md")
 				c.requireNoAdviceToAcceptLoss()
 				for _, n := range c.nodes[1:3] {
 					require.ErrorContains(t, n.host.CheckReadiness(), "restart th")
@@ -355,7 +355,7 @@ func TestKnownBugReportOfAStoppedCopyNeedsARestart(t *testing.T) {
 			if c.nodes[4].start(); !slices.Contains(indexes, 2) {
 				c.nodes[2].start()
 			}
-			require.False(t, c.tryWrite(0, 15*time.Second), "the limit is gone; update README.md and docs/histories.md")
+			require.False(t, c.tryWrite(0, 15*time.Second), "the limit is gone; update docs/known-issues.md and docs/recovery.md")
 			c.requireNoAdviceToAcceptLoss()
 
 			c.restartInTurn(c.nodes[1:3]...)

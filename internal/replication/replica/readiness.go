@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/runbook"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 	"github.com/jorvik-market/jorvik/internal/replication/registry"
 )
@@ -18,12 +19,12 @@ var errAwaitsPromotion = errors.New("lacks a voter until this node's replica has
 func (h *Host) CheckReadiness() error {
 	var firstErr error
 	if h.HasDiskFault() {
-		firstErr = errors.New("the disk is slow, stalled, full or failing")
+		firstErr = runbook.DiskFault.Errorf("the disk is slow, stalled, full or failing")
 	}
 	for _, r := range h.listReplicas() {
 		state := r.getPublishedState()
 		if state.divergence != nil {
-			return fmt.Errorf("shard %d waits: %w; %s", r.shard, state.divergence, recovery.GetRemedy(state.divergence))
+			return recovery.ExplainError(fmt.Sprintf("shard %d waits: ", r.shard), state.divergence)
 		}
 		blockingError := r.getBlockingError(state)
 		if errors.Is(blockingError, recovery.ErrNeedsDirectory) && firstErr != nil {
@@ -31,7 +32,7 @@ func (h *Host) CheckReadiness() error {
 			continue
 		}
 		if blockingError != nil && state.phase != phaseExcluded && len(r.listSilentVoters(state)) == 0 {
-			return fmt.Errorf("shard %d has no leader: %w; %s", r.shard, blockingError, recovery.GetRemedy(blockingError))
+			return recovery.ExplainError(fmt.Sprintf("shard %d has no leader: ", r.shard), blockingError)
 		}
 		if firstErr == nil {
 			firstErr = r.checkReadiness(state)
@@ -48,30 +49,34 @@ func (r *replica) checkReadiness(state publishedState) error {
 	case state.phase >= phaseRemoved:
 		return nil
 	case state.phase == phaseExcluded:
-		return fmt.Errorf("shard %d keeps its files until a leader at %v confirms its removal; if a server runs on a wrong directory, stop it and restart this one",
+		return runbook.RemovalUnconfirmed.Errorf("shard %d keeps its files until a leader at %v confirms its removal; "+
+			"if a server runs on a wrong directory, stop it and restart this one",
 			r.shard, keyspace.ListAddresses(state.membership.Replicas))
 	case state.phase.isUnusable():
-		return fmt.Errorf("shard %d has unusable data and waits to be rebuilt", r.shard)
+		return runbook.ReplicaDamaged.Errorf("shard %d has unusable data and waits to be rebuilt", r.shard)
 	case len(awaited) > 0 && state.hasMissedColdStart:
-		return fmt.Errorf("shard %d waits for the voters at %v, and lacks commits that a server has reported since a restart of all voters; "+
-			"if that server had started on a copy of the cluster, stop it and restart this one; otherwise, if a voter is gone for good, run `jorvik node declare-lost`",
+		return runbook.MissedColdStart.Errorf("shard %d waits for the voters at %v, "+
+			"and lacks commits that a server has reported since a restart of all voters; "+
+			"if that server had started on a copy of the cluster, stop it and restart this one; "+
+			"otherwise, if a voter is gone for good, run `jorvik node declare-lost`",
 			r.shard, keyspace.ListAddresses(awaited))
 	case len(awaited) > 0:
 		addresses := keyspace.ListAddresses(awaited)
-		err := fmt.Errorf("shard %d waits for the voters at %v; if one is gone for good, run `jorvik node declare-lost`", r.shard, addresses)
+		err := runbook.AwaitingVoters.Errorf(
+			"shard %d waits for the voters at %v; if one is gone for good, run `jorvik node declare-lost`", r.shard, addresses)
 		if others := r.host.listAwaitedServers(addresses); len(others) > 0 {
 			return fmt.Errorf("%w, for which the servers at %v must answer or be named too", err, others)
 		}
 		return err
 	case state.awaitsCommitRecord:
-		return fmt.Errorf("shard %d waits for the metadata group, which knows its last commit", r.shard)
+		return runbook.NoMetadataLeader.Errorf("shard %d waits for the metadata group, which knows its last commit", r.shard)
 	case !state.hasRejoined || state.isWarming:
-		return fmt.Errorf("shard %d is loading or catching up", r.shard)
+		return runbook.ReplicaCatchingUp.Errorf("shard %d is loading or catching up", r.shard)
 	case r.isStalled(state):
-		return fmt.Errorf("shard %d has no leader that commits", r.shard)
+		return runbook.NoLeader.Errorf("shard %d has no leader that commits", r.shard)
 	case member.IsLearner && (voterCount < registry.FullVoterCount || voterCount%2 == 0):
 		// A replica that is only being moved here leaves its group an odd number of voters.
-		return fmt.Errorf("shard %d %w", r.shard, errAwaitsPromotion)
+		return runbook.VoterDemoted.Errorf("shard %d %w", r.shard, errAwaitsPromotion)
 	default:
 		return nil
 	}

@@ -89,7 +89,7 @@ func (h *Host) finishRecovery(results []recovery.Result) {
 		}
 		if r.watch.ObserveResult(err) {
 			r.logger.Warn("the shard has no leader, and cannot recover by itself",
-				"reason", err, "remedy", recovery.GetRemedy(err))
+				"code", recovery.GetCode(err), "reason", err, "remedy", recovery.GetRemedy(err))
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/runbook"
 )
 
 func TestStatusListsNodesAndShards(t *testing.T) {
@@ -48,7 +49,7 @@ func requireRefusalsDuringRestore(f *fixture) {
 	require.Contains(f.t, f.sendHTTP("POST", "/v1/orders", orderJSON).body, restoreNotice)
 	requireCode(f, codes.FailedPrecondition, f.GetOutcome, &jorvikv1.GetOutcomeRequest{OrderId: "o"})
 	requireCode(f, codes.FailedPrecondition, f.Backup, &jorvikv1.BackupRequest{})
-	require.Equal(f.t, []string{restoreNotice}, f.getCompleteStatus().Warnings)
+	require.Equal(f.t, []string{runbook.RestoreUnfinished.Format(restoreNotice)}, f.getCompleteStatus().Warnings)
 }
 
 func TestGatewayIsNotReadyWithoutItsCluster(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/runbook"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/orders/schema"
@@ -68,8 +69,12 @@ func (g *Gateway) fetchStatus(request *jorvikv1.GetStatusRequest) (*jorvikv1.Get
 		status.SetBalance(response, balanceWaits)
 	}
 	if notice := <-restoreNotices; notice != "" {
+		code := runbook.RestoreUnfinished
+		if response.IsExpirySuspended = notice == suspensionNotice; response.IsExpirySuspended {
+			code = runbook.ExpirySuspended
+		}
+		notice = code.Format(notice)
 		response.Warnings, response.Causes = append(response.Warnings, notice), append(response.Causes, notice)
-		response.IsExpirySuspended = notice == suspensionNotice
 	}
 	return response, nil
 }

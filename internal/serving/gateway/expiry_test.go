@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/base/runbook"
 )
 
 const expired = jorvikv1.OrderState_ORDER_STATE_EXPIRED
@@ -85,7 +86,7 @@ func TestRestoredHoldsExpireOnlyAfterTheResumption(t *testing.T) {
 	callOK(f, f.Restore, &jorvikv1.RestoreRequest{SnapshotTs: backup.SnapshotTs, Finish: true})
 	status := callOK(f, f.GetStatus, new(jorvikv1.GetStatusRequest))
 	require.True(t, status.IsExpirySuspended)
-	require.Contains(t, status.Warnings, suspensionNotice)
+	require.Contains(t, status.Warnings, runbook.ExpirySuspended.Format(suspensionNotice))
 	resumptionTS := callOK(f, f.ResumeExpiry, new(jorvikv1.ResumeExpiryRequest)).CommitTs
 	require.False(t, callOK(f, f.GetStatus, new(jorvikv1.GetStatusRequest)).IsExpirySuspended)
 	for _, request := range orders {

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/base/runbook"
 	"github.com/jorvik-market/jorvik/internal/network/security"
 	"github.com/jorvik-market/jorvik/internal/orders/order"
 	"github.com/jorvik-market/jorvik/internal/serving/gateway/budget"
@@ -75,7 +76,9 @@ func startGateway(t *testing.T, cluster testCluster, configure func(*Config)) *f
 				warningCounts <- -1
 				return
 			}
-			warningCounts <- len(slices.DeleteFunc(response.Warnings, func(warning string) bool { return warning == restoreNotice }))
+			warningCounts <- len(slices.DeleteFunc(response.Warnings, func(warning string) bool {
+				return warning == runbook.RestoreUnfinished.Format(restoreNotice)
+			}))
 		})
 		return <-warningCounts == 0 && f.gateway.CheckReady() == nil
 	})

@@ -3,9 +3,9 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"time"
 
+	"github.com/jorvik-market/jorvik/internal/base/runbook"
 	"github.com/jorvik-market/jorvik/internal/kv/txn"
 	"github.com/jorvik-market/jorvik/internal/orders/order"
 	"github.com/jorvik-market/jorvik/internal/serving/gateway/admission"
@@ -22,13 +22,17 @@ const (
 // A gateway is ready during a restore, which needs it.
 func (g *Gateway) CheckReady() error {
 	if g.isClosing.Load() || g.policy.Draining.Err() != nil {
-		return admission.ErrDraining
+		return runbook.ShuttingDown.Errorf("%w", admission.ErrDraining)
 	}
-	if err := cmp.Or(context.Cause(g.failure), g.config.Credentials.CheckExpiry(), g.metadata.CheckReady()); err != nil {
+	if err := context.Cause(g.failure); err != nil {
+		return runbook.ClusterRolledBack.Errorf("%w", err)
+	}
+	if err := cmp.Or(g.config.Credentials.CheckExpiry(), g.metadata.CheckReady()); err != nil {
 		return err
 	}
 	if reachedAt := g.reachedAt.Load(); reachedAt == nil || time.Since(*reachedAt) > unreachableTimeout {
-		return fmt.Errorf("the cluster has not answered in the last %s; %w", unreachableTimeout, g.metadata.ExplainSilence("check --join and the servers"))
+		return runbook.ClusterUnreachable.Errorf("the cluster has not answered in the last %s; %w",
+			unreachableTimeout, g.metadata.ExplainSilence("check --join and the servers"))
 	}
 	return nil
 }

@@ -206,6 +206,7 @@ func (c *cluster) checkHealth() error {
 	for _, s := range c.servers {
 		if s.Process() != nil {
 			if err := s.node.CheckReady(); err != nil {
+				require.Regexp(c.t, `^\[[A-Z_]+\] `, err.Error(), "the message has no code of the runbook")
 				return fmt.Errorf("%s: %w", s.Address(), err)
 			}
 			isRunning[s.node.ID()] = true

@@ -44,8 +44,8 @@ func TestReadinessNamesExpiredCertificatesOfPeers(t *testing.T) {
 		config.Seeds, config.Credentials.Member = addresses, afterExpiry
 		startServer(t, config)
 	}
-	waitForReadiness(t, restarted, advice+"; meanwhile shard")
-	waitForReadiness(t, empty, "the node has not joined a cluster; the TLS handshake with")
+	waitForReadiness(t, restarted, advice+"; meanwhile [AWAITING_VOTERS] shard")
+	waitForReadiness(t, empty, "the node has not joined a cluster; [CERTIFICATE_REJECTED] the TLS handshake with")
 
 	// A gateway reaches the cluster through the same layers.
 	system, network := loop.NewSystem(), transport.NewTCP(transport.Config{TLS: afterExpiry})

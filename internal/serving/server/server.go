@@ -17,6 +17,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/loop"
 	"github.com/jorvik-market/jorvik/internal/base/metrics"
+	"github.com/jorvik-market/jorvik/internal/base/runbook"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
 	"github.com/jorvik-market/jorvik/internal/kv/mvcc"
@@ -82,11 +83,11 @@ func Run(ctx context.Context, config Config) error {
 	readiness := process.Check{Name: "node", Run: func() error {
 		running := opened.Load()
 		if running == nil {
-			return errors.New("reading the Raft log")
+			return runbook.Starting.Errorf("reading the Raft log")
 		}
 		err := running.CheckReady()
 		if cause := network.CheckAdvertise(); err != nil && cause != nil {
-			return fmt.Errorf("%w; %w", cause, err)
+			return runbook.AdvertiseUnreachable.Errorf("%w; %w", cause, err)
 		}
 		return err
 	}}

@@ -69,7 +69,7 @@ func (p *declarationPrinter) writeFailures(progress recovery.Progress) {
 			message = result.Err.Error()
 		}
 		if remedy := recovery.GetRemedy(result.Err); remedy != "" {
-			message += "\n  what helps: " + remedy
+			message = recovery.GetCode(result.Err).Format(message) + "\n  what helps: " + remedy
 		} else {
 			message += "\n  what helps: read the servers' logs, and repeat the command"
 		}

@@ -22,6 +22,8 @@ func TestPaidOrderOfABackupIsCapturedAfterTheRestore(t *testing.T) {
 	require.Contains(t, target.run(1, "expiry resume").stderr, "has not finished a restore")
 	require.Contains(t, target.run(0, "restore", path).stderr, "2 restored holds do not expire")
 	require.Contains(t, target.run(0, "status").stdout, "jorvik expiry resume")
+	require.Regexp(t, `"problems": *\[\s*\{\s*"code": *"EXPIRY_SUSPENDED",\s*"message": *"restored holds`,
+		target.run(0, "status --json").stdout)
 	target.run(0, "order place --shopper-id alice --item lamp --amount 0 --hold-timeout 1ms --order-id new")
 	target.waitForExpiry("new")
 	target.run(0, "order capture --order-id paid")

@@ -11,6 +11,8 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
+
+	"github.com/jorvik-market/jorvik/internal/base/runbook"
 )
 
 func newStatusCommand() *cobra.Command {
@@ -51,8 +53,14 @@ type (
 		IsExpirySuspended bool              `json:"is_expiry_suspended"`
 		Warnings          []string          `json:"warnings"`
 		Causes            []string          `json:"causes"`
+		Problems          []problemJSON     `json:"problems"`
 		Nodes             []nodeStatusJSON  `json:"nodes"`
 		Shards            []shardStatusJSON `json:"shards"`
+	}
+	// problemJSON is an element of Causes, with its code apart from its text.
+	problemJSON struct {
+		Code    runbook.Code `json:"code"`
+		Message string       `json:"message"`
 	}
 	nodeStatusJSON struct {
 		ID               uint64   `json:"id,string"` // Random, so above the integers that a float64 holds.
@@ -86,7 +94,11 @@ func convertStatus(response *jorvikv1.GetStatusResponse) clusterStatusJSON {
 		LockCount: response.LockCount, OldestLockAgeMS: response.OldestLockAgeMs, Warnings: cloneList(response.Warnings),
 		IsExpirySuspended: response.IsExpirySuspended, Causes: cloneList(response.Causes),
 		ClusterVersion: response.ClusterVersion, GatewayVersion: response.GatewayVersion, UpgradeBlockers: cloneList(response.UpgradeBlockers),
-		Nodes: []nodeStatusJSON{}, Shards: []shardStatusJSON{},
+		Problems: []problemJSON{}, Nodes: []nodeStatusJSON{}, Shards: []shardStatusJSON{},
+	}
+	for _, cause := range response.Causes {
+		code, text := runbook.CutCode(cause)
+		cluster.Problems = append(cluster.Problems, problemJSON{code, text})
 	}
 	for _, node := range response.Nodes {
 		cluster.Nodes = append(cluster.Nodes, nodeStatusJSON{

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/jorvik-market/jorvik/internal/base/runbook"
 )
 
 // A merged line names at most this many subjects, and this many different details.
@@ -11,6 +13,7 @@ const maxListedSubjects, maxListedDetails = 8, 3
 
 // warning is one condition of one shard, node, link or zone.
 type warning struct {
+	code runbook.Code
 	text string
 	// subject and the optional detail differ between the warnings of one cause.
 	subject, detail string
@@ -21,9 +24,10 @@ type warning struct {
 // cause holds the parts of the line "NOUN SUBJECTS PREDICATE: DETAILS; REMEDY". The remedy is optional.
 type cause struct{ noun, predicate, remedy string }
 
-func newNodeWarning(address, predicate, pluralPredicate string) warning {
+func newNodeWarning(code runbook.Code, address, predicate, pluralPredicate string) warning {
 	return warning{
-		text: fmt.Sprintf("node %s %s", address, predicate), subject: address, cause: cause{noun: "nodes", predicate: pluralPredicate},
+		code: code, text: fmt.Sprintf("node %s %s", address, predicate),
+		subject: address, cause: cause{noun: "nodes", predicate: pluralPredicate},
 	}
 }
 
@@ -36,9 +40,9 @@ func mergeWarnings(warnings []warning) (lines []string) {
 	for _, each := range warnings {
 		switch group := groups[each.cause]; {
 		case each.cause == cause{} || len(group) == 1:
-			lines = append(lines, each.text)
+			lines = append(lines, each.code.Format(each.text))
 		case len(group) > 1:
-			lines = append(lines, formatGroup(group))
+			lines = append(lines, each.code.Format(formatGroup(group)))
 			delete(groups, each.cause)
 		}
 	}

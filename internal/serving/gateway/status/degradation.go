@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/runbook"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/network/health"
 )
@@ -16,7 +17,7 @@ func listDegradationWarnings(cluster meta.Status, ownSuspects []health.Suspect) 
 	isHealthy := map[keyspace.Address]bool{}
 	for _, node := range cluster.Nodes {
 		if isHealthy[node.Address] = node.IsLive && !node.IsDegraded; node.IsDegraded {
-			warnings = append(warnings, newNodeWarning(string(node.Address),
+			warnings = append(warnings, newNodeWarning(runbook.NodeDegraded, string(node.Address),
 				"is degraded: it answers much later than the others, so they take over its leaderships; check its network and its disk",
 				"are degraded: they answer much later than the others, which take over their leaderships; check their networks and disks"))
 		}
@@ -24,6 +25,7 @@ func listDegradationWarnings(cluster meta.Status, ownSuspects []health.Suspect) 
 	addLink := func(from string, to keyspace.Address) {
 		if isHealthy[to] {
 			warnings = append(warnings, warning{
+				code:    runbook.LinkDegraded,
 				text:    fmt.Sprintf("the link from %s to node %s is slow or broken", from, to),
 				subject: fmt.Sprintf("from %s to node %s", from, to), cause: cause{noun: "the links", predicate: "are slow or broken"},
 			})
@@ -57,6 +59,7 @@ func listZoneWarnings(cluster meta.Status) (warnings []warning) {
 	const remedy = "keep live nodes in three zones"
 	for _, zone := range slices.Sorted(maps.Keys(shardCounts)) {
 		warnings = append(warnings, warning{
+			code:    runbook.ZoneMajority,
 			text:    fmt.Sprintf("zone %s holds the majority of %d shards, so its loss would stop them; %s", zone, shardCounts[zone], remedy),
 			subject: zone, cause: cause{"zones", "each hold the majority of some shards, which their loss would stop", remedy},
 		})

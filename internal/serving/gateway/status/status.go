@@ -9,12 +9,14 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/runbook"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/orders/schema"
 )
 
 // ErrNoMetadataLeader is the error of a status request that the metadata group has not answered.
-var ErrNoMetadataLeader = status.Error(codes.Unavailable, "the metadata group has no reachable leader; each server's /readyz names the nodes that it waits for")
+var ErrNoMetadataLeader = status.Error(codes.Unavailable, runbook.NoMetadataLeader.Format(
+	"the metadata group has no reachable leader; each server's /readyz names the nodes that it waits for"))
 
 // BuildResponse converts cluster, without warnings and without the statistics of the shards' leaders.
 func BuildResponse(cluster meta.Status) *jorvikv1.GetStatusResponse {

@@ -8,6 +8,7 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/runbook"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/cluster/placement"
 	"github.com/jorvik-market/jorvik/internal/network/health"
@@ -20,17 +21,18 @@ func AddWarnings(response *jorvikv1.GetStatusResponse, cluster meta.Status, ownS
 		listRepairWarnings(cluster), listAvailabilityWarnings(response),
 		listDegradationWarnings(cluster, ownSuspects), listZoneWarnings(cluster))
 	for _, each := range warnings {
-		response.Warnings = append(response.Warnings, each.text)
+		response.Warnings = append(response.Warnings, each.code.Format(each.text))
 	}
 	response.Causes = mergeWarnings(warnings)
 }
 
-// newBlockedShardWarning splits blockingError, which has the form "REASON[: DETAIL]; REMEDY".
+// newBlockedShardWarning splits blockingError, which has the form "[CODE] REASON: DETAIL; REMEDY", or lacks the detail.
 func newBlockedShardWarning(shard keyspace.ShardID, blockingError string) warning {
-	diagnosis, remedy, _ := strings.Cut(blockingError, "; ")
+	code, text := runbook.CutCode(blockingError)
+	diagnosis, remedy, _ := strings.Cut(text, "; ")
 	reason, detail, _ := strings.Cut(diagnosis, ": ")
 	return warning{
-		text:    fmt.Sprintf("shard %d has no leader: %s", shard, blockingError),
+		code: code, text: fmt.Sprintf("shard %d has no leader: %s", shard, text),
 		subject: fmt.Sprintf("%d", shard), detail: detail, cause: cause{"shards", "have no leader: " + reason, remedy},
 	}
 }
@@ -41,7 +43,7 @@ func listRepairWarnings(cluster meta.Status) (warnings []warning) {
 		warnings = append(warnings, newBlockedShardWarning(id, cluster.UnlistedBlockingErrors[id]))
 	}
 	if len(cluster.MissingRanges) > 0 {
-		warnings = append(warnings, warning{text: fmt.Sprintf(
+		warnings = append(warnings, warning{code: runbook.RangeWithoutShard, text: fmt.Sprintf(
 			"the ranges %v have no shard, so calls for their keys fail; repair any other fault first, "+
 				"and if this one remains, bring back a disk that has those shards, or restore a backup into a new cluster",
 			cluster.MissingRanges)})
@@ -59,18 +61,18 @@ func listRepairWarnings(cluster meta.Status) (warnings []warning) {
 	}
 	for _, node := range cluster.Nodes {
 		if node.HasDiskFault {
-			warnings = append(warnings, newNodeWarning(string(node.Address),
+			warnings = append(warnings, newNodeWarning(runbook.DiskFault, string(node.Address),
 				"has a disk that is full, failing or slow; read its log, and free space or replace the disk",
 				"have disks that are full, failing or slow; read their logs, and free space or replace the disks"))
 		}
 		if len(node.CorruptShards) > 0 {
-			warnings = append(warnings, newNodeWarning(string(node.Address),
+			warnings = append(warnings, newNodeWarning(runbook.ReplicaDamaged, string(node.Address),
 				fmt.Sprintf("has damaged replicas of the shards %v; read its log and check its disk", node.CorruptShards),
 				"have damaged replicas; read their logs and check their disks"))
 		}
 	}
 	for _, address := range slices.Sorted(maps.Keys(demotedCounts)) {
-		warnings = append(warnings, newNodeWarning(string(address),
+		warnings = append(warnings, newNodeWarning(runbook.VoterDemoted, string(address),
 			fmt.Sprintf("does not vote in %d shards, which have fewer than three voters until it has caught up or is replaced; "+
 				"stop no other node", demotedCounts[address]),
 			"do not vote in some shards, which have fewer than three voters until they have caught up or are replaced; stop no other node"))
@@ -87,11 +89,11 @@ func listAvailabilityWarnings(response *jorvikv1.GetStatusResponse) (warnings []
 		switch {
 		case node.Live || node.ReplicaCount == 0:
 		case node.IsRunning:
-			warnings = append(warnings, newNodeWarning(node.Address,
+			warnings = append(warnings, newNodeWarning(runbook.NodeWithoutHeartbeat, node.Address,
 				"runs, but the metadata leader has no heartbeat from it yet; if that lasts, see its /readyz",
 				"run, but the metadata leader has no heartbeat from them yet; if that lasts, see their /readyz"))
 		default:
-			warnings = append(warnings, newNodeWarning(node.Address,
+			warnings = append(warnings, newNodeWarning(runbook.NodeDown, node.Address,
 				fmt.Sprintf("is down and holds %d replicas", node.ReplicaCount), "are down and hold replicas"))
 		}
 		for _, address := range node.AwaitedAddresses {
@@ -100,12 +102,12 @@ func listAvailabilityWarnings(response *jorvikv1.GetStatusResponse) (warnings []
 				advice = "that node runs; see the other warnings, and /readyz of both"
 			}
 			awaited := address + ": " + advice
-			warnings = append(warnings, newNodeWarning(node.Address, "waits for "+awaited, "wait for "+awaited))
+			warnings = append(warnings, newNodeWarning(runbook.AwaitingVoters, node.Address, "waits for "+awaited, "wait for "+awaited))
 		}
 	}
 	if failedCount := countFailedShards(response); failedCount > 0 {
 		text := fmt.Sprintf("%d of %d shards did not answer; lock_count omits them", failedCount, len(response.Shards))
-		warnings = append(warnings, warning{text: text})
+		warnings = append(warnings, warning{code: runbook.NoLeader, text: text})
 	}
 	return warnings
 }

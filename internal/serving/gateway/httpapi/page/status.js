@@ -115,7 +115,7 @@ function countFailures(samples) {
   const [refused, unknown] = [sumRates("refused"), sumRates("unknown")];
   if (!total) return { failedShare: null, warnings: [] };
   const failedShare = (refused + unknown) / total;
-  const warning = `${formatShare(failedShare)} of this gateway's orders fail: ` +
+  const warning = `[ORDERS_FAILING] ${formatShare(failedShare)} of this gateway's orders fail: ` +
     `${formatShare(refused / total)} are refused, and ${formatShare(unknown / total)} have an unknown outcome`;
   return { failedShare, warnings: failedShare >= DEGRADED_SHARE ? [warning] : [] };
 }
@@ -254,7 +254,7 @@ function requestLogin(error) {
   isTokenRefused = true;
   for (const name of Object.keys(sources)) clearFigures(name);
   getElement("age").textContent = "";
-  renderHealth("logged out", [`Reload the page to log in again: ${error.message}`]);
+  renderHealth("logged out", [`[LOGGED_OUT] Reload the page to log in again: ${error.message}`]);
   if (wasTokenAccepted) location.reload();
 }
 
@@ -271,7 +271,8 @@ async function pollSource(name, refresh, getDelay) {
     } catch (error) {
       if (error instanceof LoginError) requestLogin(error);
       clearFigures(name);
-      source.result = { warnings: [`The ${name} figures are unavailable: ${error.message}`], isAvailable: false };
+      const warning = `[FIGURES_UNAVAILABLE] The ${name} figures are unavailable: ${error.message}`;
+      source.result = { warnings: [warning], isAvailable: false };
       source.figuresAt = null;
     }
     const delay = getDelay(getElapsed(source.requestedAt));
