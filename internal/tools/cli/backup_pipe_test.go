@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -61,12 +62,14 @@ func TestHangupLeavesNoPartialFile(t *testing.T) {
 	source.importCoupons(100_000)
 	binary, err := buildBinary()
 	require.NoError(t, err)
+	// The test may run with SIGHUP ignored, which a child inherits. It does not inherit a handler.
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	defer signal.Stop(hangups)
 	for _, args := range [][]string{{"backup"}, {"export", "coupons", "--output"}} {
 		directory := t.TempDir()
-		// The test may itself run with SIGHUP ignored, which a child inherits.
-		args = append([]string{"--default-signal=HUP", binary}, args...)
 		args = append(args, filepath.Join(directory, "output"), "--concurrency=1", "--address", source.address)
-		command := exec.CommandContext(t.Context(), "env", args...)
+		command := exec.CommandContext(t.Context(), binary, args...)
 		require.NoError(t, command.Start())
 		countFiles := func() int {
 			entries, _ := os.ReadDir(directory)
