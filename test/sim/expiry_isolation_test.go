@@ -109,6 +109,6 @@ func TestKnownBugSlowExpiriesFallBehindThePromisedRate(t *testing.T) {
 		o.RunFor(5 * time.Second)
 		longestDelay := o.measureExpiryDelays()["item-0"]
 		o.t.Logf("expiry delay %v", longestDelay)
-		require.Greater(o.t, longestDelay, 2*time.Second, "the bug is gone; update README.md")
+		require.Greater(o.t, longestDelay, 2*time.Second, "the bug is gone; update docs/known-issues.md")
 	})
 }

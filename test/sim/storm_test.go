@@ -112,7 +112,7 @@ func TestKnownBugOrdersAreRefusedOnAVerySlowNetwork(t *testing.T) {
 	runOverloadWithSeed(t, 1, 3, 1, time.Microsecond, func(o *overload) {
 		o.SetNetworkConditions(simenv.NetworkConditions{MaxDelay: 50 * time.Millisecond})
 		stream := o.startStream(newItemShape(formatID("item", 0)), 40_000, 5*time.Second)
-		require.NotEmpty(t, stream.getLatencies(0, codes.ResourceExhausted), "the bug is gone; update README.md")
+		require.NotEmpty(t, stream.getLatencies(0, codes.ResourceExhausted), "the bug is gone; update docs/known-issues.md")
 	})
 }
 

@@ -92,7 +92,7 @@ func TestKnownBugUnansweredCommitKeepsOtherKeysLocked(t *testing.T) {
 	order := s.submitOrder(takeUnit, redeem)
 	outage := s.cutOffPrimary()
 	s.RunFor(time.Minute)
-	require.False(t, s.canReadSecondaries(), "the bug is gone; update README.md and docs/guarantees.md")
+	require.False(t, s.canReadSecondaries(), "the bug is gone; update docs/known-issues.md and docs/guarantees.md")
 	outage.release()
 	s.requireCommit(order, takeUnit, redeem)
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Each test passes only while its bug exists. README.md lists them under "Known issues".
+// Each test passes only while its bug exists. docs/known-issues.md lists them.
 
 func TestKnownBugFloodThatRefillsThePoolDisplacesASlowerHandshake(t *testing.T) {
 	const capacity, cost = 32 << 20, 24 << 10

@@ -9,7 +9,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
-// It passes only while the bug exists. README.md lists it under "Known issues".
+// It passes only while the bug exists. docs/known-issues.md lists it.
 // Node 0 cannot compare its history of the idle shard with the cluster's, so it may be a copy that has run.
 func TestKnownBugServerThatMissedManyTermsCannotRecoverItsOtherShards(t *testing.T) {
 	c := newCluster(t, clusterOptions{nodeCount: 5})

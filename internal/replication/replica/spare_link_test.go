@@ -53,7 +53,7 @@ func TestKnownBugIsolatedSurvivorGetsASpareBehindABrokenLink(t *testing.T) {
 	c := newCluster(t, clusterOptions{nodeCount: 5})
 	c.killVotersBesideUnknownLink()
 	_, err := c.tryDeclareLost(true, c.nodes[1], c.nodes[2])
-	require.ErrorIs(t, err, recovery.ErrIncomplete, "the limit is gone; update the README")
+	require.ErrorIs(t, err, recovery.ErrIncomplete, "the limit is gone; update docs/known-issues.md")
 	c.nodes[3].Kill()
 	c.declareWithAcceptedLoss(c.nodes[1:4]...)
 	c.writeMany(positionCount)

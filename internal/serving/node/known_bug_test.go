@@ -11,7 +11,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
-// Each test passes only while its bug exists. README.md lists them under "Known issues".
+// Each test passes only while its bug exists. docs/known-issues.md lists them.
 
 // The disks are those of a cluster whose server-0 runs on a copy, and whose server-1 is late, so no survey can tell the two apart.
 func TestKnownBugStaleServerMakesADeclarationAwaitADecommissionedOne(t *testing.T) {
