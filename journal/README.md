@@ -8,7 +8,6 @@ of its day; [docs/](../docs/) describes today's. [bugs/](bugs/) has one report f
 - [Answering an order once its locks are durable](fast-commit.md)
 - [An independent check of fast commit](fast-commit-check.md)
 - [Captures commit fast](fast-capture.md)
-- [Tests that had become weaker](restored-test-strictness.md)
 - [A capture whose batch record is lost](lost-batch-record.md)
 - [Rejections in one round](fast-rejection.md)
 - [Batch records](batch-records.md)
@@ -60,6 +59,7 @@ of its day; [docs/](../docs/) describes today's. [bugs/](bugs/) has one report f
 - [Splitting package replica](replica-split.md)
 - [The metadata group and the oracle](metadata-group.md)
 - [Placement](placement.md)
+- [Moves through a joint configuration](joint-moves.md)
 - [Deciding whether a server may be stopped](check-stop.md)
 - [Scrubbing](scrubbing.md)
 - [Continuous backup](continuous-backup.md)
@@ -71,6 +71,7 @@ of its day; [docs/](../docs/) describes today's. [bugs/](bugs/) has one report f
 - [The operator names the cluster (S31)](configured-cluster-id.md)
 - [Crashes and SIGHUP](signals-and-crashes.md)
 - [Slow orders, balance and the status page](operator-signals.md)
+- [Codes for the operator's messages](runbook.md)
 - [Transport between processes](transport.md)
 - [Who is at the other end of a connection](connection-identity.md)
 
@@ -95,7 +96,6 @@ of its day; [docs/](../docs/) describes today's. [bugs/](bugs/) has one report f
 - [The store's format 2](storage-format-2.md)
 - [The store in directory format 4](storage-format-4.md)
 - [What history costs an order](history-cost.md)
-- [The store in directory format 4](storage-format-4.md)
 - [Stores prove their identity, and survive full and failing disks](store-identity.md)
 - [Six servers on one disk](disk-bandwidth.md)
 
@@ -106,18 +106,22 @@ of its day; [docs/](../docs/) describes today's. [bugs/](bugs/) has one report f
 - [Where the time goes in a whole sale](where-the-time-goes.md)
 - [The batch path](batch-path.md)
 - [Leaders on a third of a large cluster's nodes](gathered-leaders.md)
+- [Leaders on the nodes that lose the least CPU](steadiest-leaders.md)
 - [The gateway's write path on batches](gateway-batches.md)
 - [The CPU cost of an order](cache-misses.md)
 - [The waits that are not the protocol's](round-trips.md)
 - [What a round costs, and the oracle's load](cost-of-a-round.md)
 - [What the slowest 1% waits for](tail-latency.md)
+- [Reads, the feed and expiry beside the orders](reads-beside-orders.md)
 - [Scale](scale.md)
+- [Failures and backups on separate machines](failures-on-separate-machines.md)
 
 ## Tests and reviews
 
 - [The time of CI](ci-time.md)
 - [Fixtures of a killed cluster, and of each release's backup](stored-data-fixtures.md)
 - [Tests that waited for time instead of a condition](conditions-in-tests.md)
+- [Tests that had become weaker](restored-test-strictness.md)
 - [Simulating the whole cluster](simulation.md)
 - [Can the simulation fail?](mutation-testing.md)
 - [The independent check under faults](fault-tests.md)

@@ -38,3 +38,15 @@ on its p99, as its author reported. The traces promise a cluster without faults,
 **The operator accepts a loss in more states.** The checker still requires every commit afterwards, and given-up disks return again, so no wrong answer can hide there.
 One case is weaker for liveness: it takes `ErrHalfDeclared` and `ErrDeclaredMember` from the command, without checking them against the injected faults.
 So the simulation would not notice a declaration that S33 refuses without need. The recovery model's R5 and the tests of `declare-lost` cover that.
+
+## A second check
+
+| Test | Was | Is |
+|---|---|---|
+| `TestWritesResumeAfterLeaderFailure` | Failed the leader only after 300 to 600 ms of load | Also in the first 300 ms, within the former 1.2 s |
+| `TestRecentItemIsNeverOlderThanItsLimit` | Required the exact lifetime of a tenth of the answers | Of every answer, in a second case without locks |
+| `TestAllocationCountIsIndependentOfBatchSize` | The lowest of 30 runs, which failed once under the race detector | The mean again. With the race detector, the lowest of up to 300 runs. |
+| `TestSlowServerIsSuspectedAndNotRelayed` | Skipped the tick of a new suspicion | Bounds that tick by the number of servers, and the next ten as before |
+
+Three changes stay. A late server is now exempt only if it reports that it is busy, and large clusters gather their leaders: both are changes of the design.
+The simulated backups run two seeds under the race detector, and still four without it. A run has one thread.

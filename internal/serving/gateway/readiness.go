@@ -8,7 +8,6 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/runbook"
 	"github.com/jorvik-market/jorvik/internal/kv/txn"
 	"github.com/jorvik-market/jorvik/internal/orders/order"
-	"github.com/jorvik-market/jorvik/internal/serving/gateway/admission"
 )
 
 const (
@@ -22,7 +21,7 @@ const (
 // A gateway is ready during a restore, which needs it.
 func (g *Gateway) CheckReady() error {
 	if g.isClosing.Load() || g.policy.Draining.Err() != nil {
-		return runbook.ShuttingDown.Errorf("%w", admission.ErrDraining)
+		return runbook.ShuttingDown.Errorf("the gateway is shutting down; use another")
 	}
 	if err := context.Cause(g.failure); err != nil {
 		return runbook.ClusterRolledBack.Errorf("%w", err)
