@@ -10,6 +10,8 @@ linters:
     - errname
     - errorlint
     - gocheckcompilerdirectives
+    - gocyclo
+    - lll
     - makezero
     - misspell
     - nilnesserr
@@ -24,6 +26,10 @@ linters:
         - fmt.Fprint
         - fmt.Fprintf
         - fmt.Fprintln
+    gocyclo:
+      min-complexity: 30
+    lll:
+      line-length: 180 # Aim for 120.
     nolintlint:
       require-explanation: true
       require-specific: true
@@ -32,6 +38,12 @@ linters:
       # Close and Sync on a write path must be checked; a deferred call is clean-up.
       - linters: [errcheck]
         source: '^\s*defer '
+      # Tests have tables, literal inputs and the source text of mutations.
+      - linters: [gocyclo, lll]
+        path: '_test\.go$'
+      # It has one case for each kind of row.
+      - linters: [gocyclo]
+        text: IsStorableRow
 
 formatters:
   enable:

@@ -15,18 +15,20 @@ import (
 // per ID, in their order, and repeats those that are refused or unanswered until Config.Timeout.
 // The ErrorCode of a result whose effect is then unknown is codes.Unavailable.
 func (c *Client) BatchCaptureOrders(ctx context.Context, orderIDs []string) ([]*jorvikv1.BatchResult, error) {
-	return c.runBatch(ctx, jorvikv1.OrderService_CaptureOrder_FullMethodName, orderIDs, func(ctx context.Context, remaining []string, option writeCall) ([]*jorvikv1.BatchResult, error) {
-		response, err := c.orderService.BatchCaptureOrders(ctx, &jorvikv1.BatchCaptureOrdersRequest{OrderIds: remaining}, option)
-		return response.GetResults(), err
-	})
+	return c.runBatch(ctx, jorvikv1.OrderService_CaptureOrder_FullMethodName, orderIDs,
+		func(ctx context.Context, remaining []string, option writeCall) ([]*jorvikv1.BatchResult, error) {
+			response, err := c.orderService.BatchCaptureOrders(ctx, &jorvikv1.BatchCaptureOrdersRequest{OrderIds: remaining}, option)
+			return response.GetResults(), err
+		})
 }
 
 // BatchCancelOrders is BatchCaptureOrders for CancelOrder.
 func (c *Client) BatchCancelOrders(ctx context.Context, orderIDs []string) ([]*jorvikv1.BatchResult, error) {
-	return c.runBatch(ctx, jorvikv1.OrderService_CancelOrder_FullMethodName, orderIDs, func(ctx context.Context, remaining []string, option writeCall) ([]*jorvikv1.BatchResult, error) {
-		response, err := c.orderService.BatchCancelOrders(ctx, &jorvikv1.BatchCancelOrdersRequest{OrderIds: remaining}, option)
-		return response.GetResults(), err
-	})
+	return c.runBatch(ctx, jorvikv1.OrderService_CancelOrder_FullMethodName, orderIDs,
+		func(ctx context.Context, remaining []string, option writeCall) ([]*jorvikv1.BatchResult, error) {
+			response, err := c.orderService.BatchCancelOrders(ctx, &jorvikv1.BatchCancelOrdersRequest{OrderIds: remaining}, option)
+			return response.GetResults(), err
+		})
 }
 
 type batchSender func(ctx context.Context, orderIDs []string, option writeCall) ([]*jorvikv1.BatchResult, error)

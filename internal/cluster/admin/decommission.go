@@ -57,7 +57,9 @@ func (w *decommissionWait) poll() {
 		for _, node := range status.Nodes {
 			switch {
 			case node.Address == w.address && !node.IsDecommissioning:
-				w.done(DecommissionProgress{}, fmt.Errorf("%w: %s takes replicas again, because its decommission was cancelled or it has restarted on an empty disk", meta.ErrRefused, w.address))
+				w.done(DecommissionProgress{}, fmt.Errorf(
+					"%w: %s takes replicas again, because its decommission was cancelled or it has restarted on an empty disk",
+					meta.ErrRefused, w.address))
 				return
 			case node.Address == w.address:
 				progress.IsLive, progress.Waits = node.IsLive, node.DecommissionWaits

@@ -15,7 +15,8 @@ var (
 	importBytes     = writtenBytes.WithLabelValues("import")
 
 	lookupReads = metrics.Server.NewCounterVec(prometheus.CounterOpts{
-		Name: "jorvik_storage_lookup_reads_total", Help: "File reads by lookups. Index reads are misses of the index page cache, partition reads fill the block cache, and list reads are for one shopper's orders.",
+		Name: "jorvik_storage_lookup_reads_total",
+		Help: "File reads by lookups. Index reads are misses of the index page cache, partition reads fill the block cache, and list reads are for one shopper's orders.",
 	}, []string{"kind"})
 	blockReads     = lookupReads.WithLabelValues("block")
 	indexReads     = lookupReads.WithLabelValues("index")

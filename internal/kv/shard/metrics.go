@@ -22,6 +22,9 @@ var (
 		"Time from a proposal or ReadIndex to the release of its replies.")
 	roundWait = metrics.NewStageHistogram(metrics.Server, "jorvik_shard_round_wait_seconds",
 		"Time from the receipt of a sample of the prewrites to the start of their round.")
-	residentBytes = metrics.Server.NewGauge(prometheus.GaugeOpts{Name: "jorvik_shard_resident_bytes", Help: "Memory of the balances, stock counters and unredeemed coupons that are resident."})
-	lockGauge     = metrics.Server.NewGauge(prometheus.GaugeOpts{Name: "jorvik_shard_locks", Help: "Locks on the shards that this node leads."})
+	residentBytes = metrics.Server.NewGauge(prometheus.GaugeOpts{
+		Name: "jorvik_shard_resident_bytes",
+		Help: "Memory of the balances, stock counters and unredeemed coupons that are resident.",
+	})
+	lockGauge = metrics.Server.NewGauge(prometheus.GaugeOpts{Name: "jorvik_shard_locks", Help: "Locks on the shards that this node leads."})
 )

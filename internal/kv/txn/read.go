@@ -208,7 +208,9 @@ func (w *worker) startScan(read *snapshotRead, snapshotTS keyspace.Timestamp) {
 	bounds := kv.ScanBounds{End: request.End, Limit: request.Limit, IncludeFences: request.IncludeFences, Filter: request.Filter}
 	// A bulk scan never waits through an outage, because it would keep the scans of other shards queued.
 	weight := 1 + request.Limit*flow.MaxOutageWeight/flow.MinBulkScanRows
-	w.send(&call{op: kv.OpScan, sheddingGroup: router.SheddingGroup{Weight: weight}, key: request.Start, timestamp: snapshotTS, value: kv.AppendPushTS(bounds.Encode(), read.pushTS), done: func(result Result) {
+	value := kv.AppendPushTS(bounds.Encode(), read.pushTS)
+	group := router.SheddingGroup{Weight: weight}
+	w.send(&call{op: kv.OpScan, sheddingGroup: group, key: request.Start, timestamp: snapshotTS, value: value, done: func(result Result) {
 		var page kv.Page
 		if read.result.Err = getReadError(result, snapshotTS); read.result.Err == nil {
 			page, read.result.Err = kv.DecodePage(result.Value)

@@ -101,7 +101,9 @@ func (p *Pin) invokeCall(ctx context.Context, method string, request, response a
 	}
 }
 
-func (p *Pin) openStream(ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
+func (p *Pin) openStream(
+	ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption,
+) (grpc.ClientStream, error) {
 	if err := p.surveyOnce(ctx); err != nil {
 		return nil, err
 	}

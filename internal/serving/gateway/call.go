@@ -120,7 +120,9 @@ func limitRows[Request, Response any](ctx context.Context, budget *semaphore.Wei
 }
 
 // invokePagedRead is invokeRead for a call that fills a page.
-func invokePagedRead[Request interface{ GetPageSize() int32 }, Response any](ctx context.Context, g *Gateway, role security.Role, method asyncMethod[Request, Response], request Request) (*Response, error) {
+func invokePagedRead[Request interface{ GetPageSize() int32 }, Response any](
+	ctx context.Context, g *Gateway, role security.Role, method asyncMethod[Request, Response], request Request,
+) (*Response, error) {
 	const minimumRowCount = 1000 // A filter scans many rows for a small page.
 	budget.GetCall(ctx).MarkAsPage()
 	return invokeRead(ctx, g, role, limitRows(ctx, g.pageRows, max(int(request.GetPageSize()), minimumRowCount), method), request)

@@ -13,7 +13,9 @@ import (
 
 // visitInternalRows is the pageFunc of the rows that only a backup shows.
 func visitInternalRows(ctx context.Context, gateway *gatewaypool.Gateway, r pageRequest, v *consistency.Visitor) (pageHeader, error) {
-	page, err := gateway.GetAdminService().Backup(ctx, &jorvikv1.BackupRequest{SnapshotTs: r.snapshotTS, PageSize: r.size, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count})
+	page, err := gateway.GetAdminService().Backup(ctx, &jorvikv1.BackupRequest{
+		SnapshotTs: r.snapshotTS, PageSize: r.size, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count,
+	})
 	for _, row := range page.GetRows() {
 		if err := visitBackupRow(v, keyspace.Timestamp(r.snapshotTS), row); err != nil {
 			return nil, err

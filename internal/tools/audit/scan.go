@@ -41,27 +41,37 @@ var tables = []struct {
 	visitPage pageFunc
 }{
 	{"orders", func(ctx context.Context, gateway *gatewaypool.Gateway, r pageRequest, v *consistency.Visitor) (pageHeader, error) {
-		page, err := gateway.ListOrders(ctx, &jorvikv1.ListOrdersRequest{SnapshotTs: r.snapshotTS, PageSize: r.size, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count})
+		page, err := gateway.ListOrders(ctx, &jorvikv1.ListOrdersRequest{
+			SnapshotTs: r.snapshotTS, PageSize: r.size, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count,
+		})
 		visitRows(page.GetOrders(), v.VisitOrder)
 		return page, err
 	}},
 	{"holds", func(ctx context.Context, gateway *gatewaypool.Gateway, r pageRequest, v *consistency.Visitor) (pageHeader, error) {
-		page, err := gateway.ListHolds(ctx, &jorvikv1.ListHoldsRequest{SnapshotTs: r.snapshotTS, PageSize: r.size, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count})
+		page, err := gateway.ListHolds(ctx, &jorvikv1.ListHoldsRequest{
+			SnapshotTs: r.snapshotTS, PageSize: r.size, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count,
+		})
 		visitRows(page.GetHolds(), v.VisitHold)
 		return page, err
 	}},
 	{"coupons", func(ctx context.Context, gateway *gatewaypool.Gateway, r pageRequest, v *consistency.Visitor) (pageHeader, error) {
-		page, err := gateway.ListCoupons(ctx, &jorvikv1.ListCouponsRequest{SnapshotTs: r.snapshotTS, PageSize: r.size, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count})
+		page, err := gateway.ListCoupons(ctx, &jorvikv1.ListCouponsRequest{
+			SnapshotTs: r.snapshotTS, PageSize: r.size, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count,
+		})
 		visitRows(page.GetCoupons(), v.VisitCoupon)
 		return page, err
 	}},
 	{"accounts", func(ctx context.Context, gateway *gatewaypool.Gateway, r pageRequest, v *consistency.Visitor) (pageHeader, error) {
-		page, err := gateway.ListAccounts(ctx, &jorvikv1.ListAccountsRequest{SnapshotTs: r.snapshotTS, PageSize: r.size, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count})
+		page, err := gateway.ListAccounts(ctx, &jorvikv1.ListAccountsRequest{
+			SnapshotTs: r.snapshotTS, PageSize: r.size, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count,
+		})
 		visitRows(page.GetAccounts(), v.VisitAccount)
 		return page, err
 	}},
 	{"items", func(ctx context.Context, gateway *gatewaypool.Gateway, r pageRequest, v *consistency.Visitor) (pageHeader, error) {
-		page, err := gateway.ListItems(ctx, &jorvikv1.ListItemsRequest{SnapshotTs: r.snapshotTS, PageSize: r.size, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count})
+		page, err := gateway.ListItems(ctx, &jorvikv1.ListItemsRequest{
+			SnapshotTs: r.snapshotTS, PageSize: r.size, PageToken: r.token, PartitionIndex: r.index, PartitionCount: r.count,
+		})
 		visitRows(page.GetItems(), v.VisitItem)
 		return page, err
 	}},

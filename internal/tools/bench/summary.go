@@ -189,7 +189,8 @@ func (s *Summary) writeRows(table io.Writer) {
 		calls := s.Operations[name]
 		fmt.Fprintf(table, "%s\t%d calls, %d failed: %v\n", strings.ReplaceAll(name, "_", " "), calls.Count, calls.Count-calls.Answered, calls)
 	}
-	fmt.Fprintf(table, "p99 <= %d ms\t%s (%.3f%% within the limit)\n", LatencyLimit.Milliseconds(), formatVerdict(s.Orders.Passed), 100*float64(s.Orders.WithinLimit)/float64(max(c.Scheduled, 1)))
+	fmt.Fprintf(table, "p99 <= %d ms\t%s (%.3f%% within the limit)\n", LatencyLimit.Milliseconds(),
+		formatVerdict(s.Orders.Passed), 100*float64(s.Orders.WithinLimit)/float64(max(c.Scheduled, 1)))
 }
 
 func (p Percentiles) String() string {

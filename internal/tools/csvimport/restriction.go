@@ -22,7 +22,8 @@ const (
 )
 
 var restrictions = []restriction{
-	{regexp.MustCompile(`^((sale)?(opens|closes|opening|closing)(at|on|date|time)?|(sale)?(open|close)(at|date|time)|sale(starts?|ends?)(at|on|date|time)?)(utc)?$`), isSet, nil, availabilityRemedy},
+	{regexp.MustCompile(`^((sale)?(opens|closes|opening|closing)(at|on|date|time)?|` +
+		`(sale)?(open|close)(at|date|time)|sale(starts?|ends?)(at|on|date|time)?)(utc)?$`), isSet, nil, availabilityRemedy},
 	{regexp.MustCompile(`^(is|sale)?paused$`), isSet, nil, availabilityRemedy},
 	{regexp.MustCompile(`^(is)?(active|enabled)$`), isFalse, isPermittingFlag, inactiveRemedy},
 	{regexp.MustCompile(`^(is)?(inactive|disabled|revoked|void|voided|expired)$`), isSet, nil, inactiveRemedy},

@@ -50,7 +50,8 @@ func (p *Pool) CanGrowWatchWindow(windowSize int) bool {
 const MaxFieldCount = jorvikv1.MaxBatchSize + 16
 
 // ErrTooManyFields refuses a request above MaxFieldCount before it is decoded.
-var ErrTooManyFields = status.Errorf(codes.InvalidArgument, "the request has too many elements; the maximum is %d rows or keys, or %d lines", jorvikv1.MaxBatchSize, jorvikv1.MaxLineCount)
+var ErrTooManyFields = status.Errorf(codes.InvalidArgument,
+	"the request has too many elements; the maximum is %d rows or keys, or %d lines", jorvikv1.MaxBatchSize, jorvikv1.MaxLineCount)
 
 func estimateRequestCost(size, fieldCount int) int64 {
 	return int64(RequestByteCost*size + RowCost*fieldCount)
