@@ -61,6 +61,24 @@ In two earlier runs on a busier machine, gateway tests failed under the race det
 **The test cache was unsound.** After a change to `jorvik_client.py`, `go test` reported the cached success of its tests: the cache sees only
 the files that the test process opens, and none that `python3` or a nested `go build` does. `.ci/run` now expires the cached results first.
 
+## The second cut
+
+With more tests the run took 640 s on an idle machine, and 848 s beside other work. The log showed two limits, each near ten minutes:
+19,000 CPU-s in all, and `test/fault` under the race detector, which took 552 s in five slots after 77 s of compiling.
+
+| Change | Gain by itself |
+|---|---|
+| `testruntime.TuneHeap`: `GOGC` 400, and huge pages without the race detector, in seven simulated packages | `test/sim -seeds 1`: 466 to 326 CPU-s, one run each. Six overload traces on one core: 23 to 24 CPU-s; 20 with either setting; 14 to 19 with both. One test of `node` under the race detector: 6.4 to 4.4, with `GOGC` 800. |
+| Eight clusters of `test/fault` under the race detector, not five. One uses 1.6 cores on average. | 552 to 345 s (a calculation) |
+| The first stage compiles and does not link. The cache keeps no test binary, so each was linked twice. | About 150 links |
+| No `vet` and no profile under the race detector. The profile of `cmd/jorvik` compiled every dependency a fourth time. | Not measured |
+| Old releases build with `-trimpath`, so that the cache serves them in a new directory | Six builds, with a warm cache |
+| The real-time packages that start servers go first, five at a time | Not measured |
+| 32 tests of `test/sim` call `t.Parallel`. Their groups of seeds ran one after the other, and each waited for its slowest seed at the lowest priority. | Not measured |
+
+Not done: smaller pages in the simulated disk, whose copying is 9% of `test/sim`. A power loss draws once for each sector of a changed page, so every seed would change.
+Fewer cores for each server of `test/fault` would save scheduler time, but also test fewer loops.
+
 ## `--changed`
 
 It maps each changed file to its package, and selects the packages whose tests depend on one. No package imports `cmd/jorvik`, so a change to its

@@ -12,6 +12,7 @@ import (
 // TestAcceptedLossOfNothingKeepsEveryAnswer changes the cluster's ID under traffic and message faults, while servers
 // lose power. No disk is lost, so the answers under all IDs must fit one history.
 func TestAcceptedLossOfNothingKeepsEveryAnswer(t *testing.T) {
+	t.Parallel()
 	const defaultSeedCount = 8
 	firstSeed, seedCount := getSeedRange(defaultSeedCount)
 	for seed := firstSeed; seed < firstSeed+seedCount; seed++ {

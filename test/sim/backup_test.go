@@ -40,6 +40,7 @@ type backedUpSale struct {
 // TestRestoresMatchTheRecordedSale runs a sale and a continuous backup under random faults, also of the destination.
 // It restores several times into other clusters, under faults too, and checks their rows against the sale's history.
 func TestRestoresMatchTheRecordedSale(t *testing.T) {
+	t.Parallel()
 	firstSeed, seedCount := getSeedRange(min(quickSeedCount/4, 4))
 	for seed := firstSeed; seed < firstSeed+seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

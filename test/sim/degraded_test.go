@@ -122,6 +122,7 @@ func (s *sale) getNodeStatus(target *server) meta.NodeStatus {
 }
 
 func TestDegradedServerLosesItsLeaderships(t *testing.T) {
+	t.Parallel()
 	degrade := func(degradation simenv.Degradation) func(*sale, *server) {
 		return func(_ *sale, target *server) { target.Degrade(degradation) }
 	}
@@ -173,6 +174,7 @@ func TestLeadershipReturnsAfterBackoff(t *testing.T) {
 }
 
 func TestFaultsOfNoSingleServerMoveNothing(t *testing.T) {
+	t.Parallel()
 	late := simenv.Degradation{Delay: 30 * time.Millisecond}
 	degradeServers := func(s *sale, degradation simenv.Degradation) {
 		for _, each := range s.servers {

@@ -28,6 +28,7 @@ func runScriptedSeeds(t *testing.T, injectFaults func(*injector)) {
 
 // TestServerOnDivergedCopy starts one server on its disk from a copy of the cluster that has run by itself.
 func TestServerOnDivergedCopy(t *testing.T) {
+	t.Parallel()
 	runScriptedSeeds(t, func(f *injector) {
 		f.waitForConvergence()
 		diverged := drawElement(f.Random(), f.servers...)
@@ -98,6 +99,7 @@ func (f *injector) runCopy() (copies map[*server]*simenv.Disk) {
 
 // TestServerResumedFromImage reverts a machine while one peer lags and another is paused.
 func TestServerResumedFromImage(t *testing.T) {
+	t.Parallel()
 	runScriptedSeeds(t, func(f *injector) {
 		f.waitForConvergence()
 		reverted, paused, lagging := f.servers[0], f.servers[1], f.servers[2]

@@ -77,6 +77,7 @@ func (w *workload) readOrder(orderID string) (record *jorvikv1.Order) {
 
 // The durations are simulated. The timeouts lie before, at and beyond the first horizons, and the first expiries precede the event.
 func TestHoldsExpireWithinTwoSecondsOfTrueTime(t *testing.T) {
+	t.Parallel()
 	events := map[string]func(*injector){
 		"nothing": func(*injector) {},
 		"split":   func(f *injector) { f.splitAt(schema.TableOrder.Range().Start + 1<<30) },

@@ -16,6 +16,7 @@ import (
 const failoverSeedCount = 5
 
 func TestFailoverBoundsTheSlowestOrder(t *testing.T) {
+	t.Parallel()
 	cutOff := func(s *sale, target *server) {
 		others := s.getGatewayHosts()
 		for _, each := range s.servers {
@@ -53,6 +54,7 @@ func TestFailoverBoundsTheSlowestOrder(t *testing.T) {
 
 // Reads settle the locks of the orders that wait for the new leader, and a round takes about 20 ms.
 func TestFailoverBoundsTheSlowestCallOfASaleWithReads(t *testing.T) {
+	t.Parallel()
 	if quickSeedCount < coverageSeedCount {
 		t.Skip("the trace has one thread, so the race detector would only slow it")
 	}
@@ -87,6 +89,7 @@ func TestFailoverBoundsTheSlowestCallOfASaleWithReads(t *testing.T) {
 }
 
 func TestServerThatLosesHalfItsCPULosesItsLeaderships(t *testing.T) {
+	t.Parallel()
 	for _, meanBurst := range []time.Duration{10 * time.Millisecond, 40 * time.Millisecond} {
 		t.Run(meanBurst.String(), func(t *testing.T) {
 			runSaleOnSeeds(t, failoverSeedCount, func(s *sale) {

@@ -84,6 +84,7 @@ func TestOverloadedServerReturnsLeadershipsToSlowPeers(t *testing.T) {
 }
 
 func TestFailedServersAreReplacedUnderLoad(t *testing.T) {
+	t.Parallel()
 	for name, inject := range map[string]func(*sale, *server){
 		"kill":             func(_ *sale, target *server) { target.Kill() },
 		"full disk":        func(_ *sale, target *server) { target.SetDiskFull(true) },

@@ -16,6 +16,7 @@ import (
 // After each restart, a replica with an unreadable store is loading for longer than declarationTimeout.
 // So the command that restarts the servers cannot recover its shard, and only one without --accept-loss does.
 func TestTimedOutAcceptedLossIsFinishedWithoutTheFlag(t *testing.T) {
+	t.Parallel()
 	settings := quietScenario
 	settings.maxBurstSize, settings.maxLineCount, settings.meta.DeadNodeDelay = 10, 1, 2*time.Second
 	settings.damagesManyStores, settings.usesMemoryEngine = true, false
@@ -44,6 +45,7 @@ func TestTimedOutAcceptedLossIsFinishedWithoutTheFlag(t *testing.T) {
 
 // One voter of a child was never created and another is incomplete, so the third has every commit, and cannot know it.
 func TestChildWithAnUncreatedAndAnIncompleteVoterNamesItsRemedy(t *testing.T) {
+	t.Parallel()
 	settings := quietScenario
 	settings.maxBurstSize, settings.maxLineCount = 10, 1
 	settings.damagesManyStores, settings.usesMemoryEngine = true, false

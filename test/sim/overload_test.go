@@ -28,6 +28,7 @@ const (
 var oneLine, lastUnit = newCartShape(1), newItemShape("last unit")
 
 func TestOverloadCommitsAtCapacityAndRefusesTheRest(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		serverCount, gatewayCount int
 		serviceTime               time.Duration
@@ -118,6 +119,7 @@ func (o *overload) holdOrder(shape orderShape, shopperID string, amount int64) {
 }
 
 func TestContendedKeySlowsOnlyItsOwnOrders(t *testing.T) {
+	t.Parallel()
 	const duration, contenderCount, depositCount = 4 * time.Second, 12_000, 200
 	for name, startContenders := range map[string]func(*overload) *orderStream{
 		"burst of waiters": func(o *overload) *orderStream {

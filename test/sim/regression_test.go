@@ -23,6 +23,7 @@ import (
 // TestDiskLossWhileThirdVoterIsDemoted covers a loss that left every shard
 // without a leader for good. The demoted server never returns, so the operator must declare it.
 func TestDiskLossWhileThirdVoterIsDemoted(t *testing.T) {
+	t.Parallel()
 	for _, restartsSurvivor := range []bool{false, true} {
 		t.Run(fmt.Sprintf("restartsSurvivor=%t", restartsSurvivor), func(t *testing.T) {
 			const seed = 1
@@ -65,6 +66,7 @@ func (f *injector) waitForCommitsWithout(dead *server) {
 // TestServerLossWhileDemotionIsUncommitted covers leaders that waited for a dead
 // voter's copy of a demotion without naming it, so that nobody declared it lost.
 func TestServerLossWhileDemotionIsUncommitted(t *testing.T) {
+	t.Parallel()
 	settings := quietScenario
 	settings.meta.DeadNodeDelay = 2 * time.Second
 	for delay := 2400 * time.Millisecond; delay <= 3100*time.Millisecond; delay += 100 * time.Millisecond {
@@ -161,6 +163,7 @@ func TestTransitionSettlesTheLocksOfItsOrder(t *testing.T) {
 // so collection must roll the lock forward first, in whichever shard it is (S13).
 // The outcome must also outlive that version.
 func TestCollectionSettlesALockThatASplitMoves(t *testing.T) {
+	t.Parallel()
 	for splitDelay := time.Duration(0); splitDelay < 1400*time.Millisecond; splitDelay += 200 * time.Millisecond {
 		t.Run(fmt.Sprint("splitDelay=", splitDelay), func(t *testing.T) {
 			t.Parallel()
@@ -229,6 +232,7 @@ func TestChildReachesAVoterThatItsParentHasDemoted(t *testing.T) {
 // TestSurvivorsDiskFailsBeforeItsForcedEntryIsCopied covers the one wait in which the operator
 // accepts a loss. The third voter has heard of the forced entry, and lacks nothing else.
 func TestSurvivorsDiskFailsBeforeItsForcedEntryIsCopied(t *testing.T) {
+	t.Parallel()
 	settings := quietScenario
 	settings.damagesManyStores, settings.usesMemoryEngine = true, false
 	settings.operationCount, settings.maxBurstSize, settings.maxLineCount, settings.maxStock, settings.maxBalance = 100, 10, 1, 100, 5000

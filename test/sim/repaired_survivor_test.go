@@ -15,6 +15,7 @@ import (
 
 // The only intact voter is lost just after its recovery has stopped the damaged ones, so it may have removed them.
 func TestAcceptedLossBesideARepairedSurvivorKeepsEveryCommit(t *testing.T) {
+	t.Parallel()
 	settings := quietScenario
 	settings.maxBurstSize, settings.maxLineCount, settings.meta.DeadNodeDelay, settings.damagesManyStores = 10, 1, 10*time.Second, true
 	settings.timing.Network.MaxDelay, settings.network.MaxDelay = 5*time.Millisecond, 5*time.Millisecond
@@ -64,6 +65,7 @@ func TestAcceptedLossBesideARepairedSurvivorKeepsEveryCommit(t *testing.T) {
 
 // The refusal is about the repaired voter, but --accept-loss continues from the learner, whose log is longer.
 func TestAcceptedLossFromALearnerBesideARepairedVoterKeepsEveryCommit(t *testing.T) {
+	t.Parallel()
 	settings := quietScenario
 	settings.maxBurstSize, settings.maxLineCount, settings.meta.DeadNodeDelay, settings.damagesManyStores = 10, 1, time.Minute, true
 	settings.timing.Network.MaxDelay, settings.network.MaxDelay = 5*time.Millisecond, 5*time.Millisecond

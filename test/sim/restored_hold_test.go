@@ -52,6 +52,7 @@ func backUpHolds(t *testing.T, seed uint64) (backup *jorvikv1.BackupResponse, ov
 
 // Late captures race with the resumption, while messages are delayed and a server and a gateway crash.
 func TestRestoredHoldsExpireOnlyAfterTheResumption(t *testing.T) {
+	t.Parallel()
 	firstSeed, seedCount := getSeedRange(5)
 	for seed := firstSeed; seed < firstSeed+seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

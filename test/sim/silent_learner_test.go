@@ -38,6 +38,7 @@ func (f *injector) requireWaitFor(silent *server) {
 // TestDeclaredDiskBesideEmptyDiskAwaitsItsLearner has two faulty disks, which no random seed injects. The
 // declared disk knows the server with the latest commits only as a learner.
 func TestDeclaredDiskBesideEmptyDiskAwaitsItsLearner(t *testing.T) {
+	t.Parallel()
 	const seed = 1
 	settings := drawScenario(seed)
 	settings.serverCount, settings.meta.DeadNodeDelay = 3, 2*time.Second
@@ -66,6 +67,7 @@ func TestDeclaredDiskBesideEmptyDiskAwaitsItsLearner(t *testing.T) {
 
 // The remaining voter has restarted, so the command that names the other asks for the learner too.
 func TestDeadVoterAndDeadLearnerAreBothDeclared(t *testing.T) {
+	t.Parallel()
 	settings := quietScenario
 	settings.maxBurstSize, settings.maxLineCount, settings.meta.DeadNodeDelay = 10, 1, 2*time.Second
 	_, err := runSimulation(1, settings, getLogWriter(), func(f *injector) {
@@ -86,6 +88,7 @@ func TestDeadVoterAndDeadLearnerAreBothDeclared(t *testing.T) {
 
 // The survivor has restarted, so it may be an old copy, and the learner that its log adds may be a voter with later commits.
 func TestDeadVoterAndDeadPendingLearnerAreBothNamed(t *testing.T) {
+	t.Parallel()
 	settings := quietScenario
 	settings.maxBurstSize, settings.maxLineCount, settings.meta.DeadNodeDelay = 10, 1, 10*time.Second
 	_, err := runSimulation(1, settings, getLogWriter(), func(f *injector) {

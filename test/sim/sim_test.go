@@ -137,6 +137,7 @@ func formatCounts(counts map[string]uint64) string {
 }
 
 func TestSeedReplaysIdentically(t *testing.T) {
+	t.Parallel()
 	const defaultSeedCount = 4
 	firstSeed := max(*firstSeedFlag, 1)
 	for seed := firstSeed; seed < firstSeed+max(*seedCountFlag, defaultSeedCount); seed++ {

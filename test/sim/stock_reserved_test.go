@@ -44,6 +44,7 @@ func TestValidShoppersGetTheUnitsBesideAFloodOfFailingOrders(t *testing.T) {
 }
 
 func TestOrdersForASellingItemWaitForNoLock(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]unpaidSale{
 		"one item": {1, 1, 2000, 300, 5 * time.Millisecond},
 		"carts":    {20, 5, 2000, 100, 5 * time.Millisecond},
@@ -59,6 +60,7 @@ func TestOrdersForASellingItemWaitForNoLock(t *testing.T) {
 }
 
 func TestUnitsAreOnSaleOnceTheCallThatReturnedThemIsAnswered(t *testing.T) {
+	t.Parallel()
 	const stock, orderID = 10, "order-1"
 	itemID := formatID("scarce", 0)
 	for name, returnUnit := range map[string]func(*order.Service, func(error)){

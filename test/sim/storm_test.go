@@ -65,6 +65,7 @@ func (o *overload) runUnpaidSale(test unpaidSale) (int, time.Duration) {
 }
 
 func TestUnitsReturnToSoldOutItemsWhileTheirOrdersAreAnswered(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]unpaidSale{
 		"carts":                  {20, 10, 1000, 100, 2 * time.Millisecond},
 		"one item":               {1, 1, 3000, 300, 12 * time.Millisecond},
@@ -83,6 +84,7 @@ func (o *overload) requireAnswers(test unpaidSale) {
 }
 
 func TestOrdersAreAnsweredWhileUnitsReturnOnASlowNetwork(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]unpaidSale{
 		"many carts":      {20, 10, 8000, 300, 6 * time.Millisecond},
 		"carts, 12 ms":    {20, 10, 3000, 300, 12 * time.Millisecond},
@@ -125,6 +127,7 @@ func TestOrdersAreAnsweredBesideSteadyRestocksOnASlowNetwork(t *testing.T) {
 }
 
 func TestOrdersForRestockedItemsAreAnswered(t *testing.T) {
+	t.Parallel()
 	const duration, orderCount, restockInterval = time.Second, 2000, 10 * time.Millisecond
 	for name, test := range map[string]struct{ itemCount, lineCount int }{"one item": {1, 1}, "carts": {4, 2}} {
 		t.Run(name, func(t *testing.T) {
@@ -175,6 +178,7 @@ func TestLargeCartGetsTheLastUnitsThatFailingOrdersKeepLocking(t *testing.T) {
 }
 
 func TestQueueOfAContendedItemCountsAgainstTheWaitForIt(t *testing.T) {
+	t.Parallel()
 	// The limits of a full window and of a contended key, and the interval at which a router checks its deadlines.
 	const duration, limit = 4 * time.Second, time.Second + 3*time.Second + 150*time.Millisecond
 	for name, rejectedCount := range map[string]int{"without rejections": 0, "with rejections": 40} {
