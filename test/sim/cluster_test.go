@@ -21,6 +21,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/orders/rules"
 	"github.com/jorvik-market/jorvik/internal/orders/sales"
 	"github.com/jorvik-market/jorvik/internal/orders/schema"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/replication/registry"
 	"github.com/jorvik-market/jorvik/internal/replication/replica"
 	"github.com/jorvik-market/jorvik/internal/serving/node"
@@ -325,7 +326,7 @@ type leadership struct {
 
 // requestChange calls onSuccess with the new descriptor. It ignores a failure,
 // since a fault or the balancer may interfere.
-func (l leadership) requestChange(change replica.Change, onSuccess func(keyspace.Descriptor)) {
+func (l leadership) requestChange(change reconfig.Change, onSuccess func(keyspace.Descriptor)) {
 	change.ShardID, change.Epoch = l.Descriptor.ID, l.Descriptor.Epoch
 	l.server.node.Host().ApplyChange(change, func(descriptor keyspace.Descriptor, err error) {
 		if err == nil {
@@ -337,7 +338,7 @@ func (l leadership) requestChange(change replica.Change, onSuccess func(keyspace
 func ignoreDescriptor(keyspace.Descriptor) {}
 
 func (l leadership) requestTransfer(target keyspace.Replica) {
-	l.requestChange(replica.Change{Kind: replica.TransferLeadership, NodeID: target.NodeID}, ignoreDescriptor)
+	l.requestChange(reconfig.Change{Kind: reconfig.TransferLeadership, NodeID: target.NodeID}, ignoreDescriptor)
 }
 
 func (c *cluster) findLeaders() []leadership {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/orders/schema"
-	"github.com/jorvik-market/jorvik/internal/replication/replica"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 )
 
 // The planner splits and moves when sizes and the node count ask for it, which is
@@ -46,7 +46,7 @@ func (f *injector) requestSplit(leader leadership, position keyspace.Position, o
 	f.splitCount++
 	childID := keyspace.ShardID(firstInjectedShardID - f.splitCount*injectedShardIDStep)
 	f.logFault("split", "shard", leader.Descriptor.ID, "child", childID, "position", position)
-	leader.requestChange(replica.Change{Kind: replica.Split, SplitPosition: position, ChildID: childID}, onSuccess)
+	leader.requestChange(reconfig.Change{Kind: reconfig.Split, SplitPosition: position, ChildID: childID}, onSuccess)
 }
 
 // moveReplica adds a voter to some shards, and gives it the leadership so that the
@@ -59,20 +59,20 @@ func (f *injector) moveReplica() {
 	for _, leader := range f.findLeaders() {
 		if f.DrawBool(0.5) {
 			f.logFault("move", "shard", leader.Descriptor.ID, "to", target.Address())
-			promotion := []replica.ChangeKind{replica.Promote, replica.Replace}[leader.Descriptor.Epoch%2]
-			f.applyChanges(leader, target, replica.AddLearner, promotion, replica.TransferLeadership)
+			promotion := []reconfig.ChangeKind{reconfig.Promote, reconfig.Replace}[leader.Descriptor.Epoch%2]
+			f.applyChanges(leader, target, reconfig.AddLearner, promotion, reconfig.TransferLeadership)
 		}
 	}
 	f.workload.startBurst()
 }
 
 // applyChanges requests one change of target's membership after another, until one fails.
-func (f *injector) applyChanges(leader leadership, target *server, kinds ...replica.ChangeKind) {
+func (f *injector) applyChanges(leader leadership, target *server, kinds ...reconfig.ChangeKind) {
 	if len(kinds) == 0 || leader.server.Process() == nil {
 		return
 	}
-	change := replica.Change{Kind: kinds[0], NodeID: target.node.ID(), Address: target.Address()}
-	if followers := leader.Descriptor.ListVotersExcept(leader.ReplicaID); change.Kind == replica.Replace && len(followers) > 0 {
+	change := reconfig.Change{Kind: kinds[0], NodeID: target.node.ID(), Address: target.Address()}
+	if followers := leader.Descriptor.ListVotersExcept(leader.ReplicaID); change.Kind == reconfig.Replace && len(followers) > 0 {
 		change.ReplacedNodeID = followers[0].NodeID
 	}
 	leader.requestChange(change, func(descriptor keyspace.Descriptor) {

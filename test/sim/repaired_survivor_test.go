@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
-	"github.com/jorvik-market/jorvik/internal/replication/replica"
 )
 
 // The only intact voter is lost just after its recovery has stopped the damaged ones, so it may have removed them.
@@ -78,7 +78,7 @@ func TestAcceptedLossFromALearnerBesideARepairedVoterKeepsEveryCommit(t *testing
 		followers := slices.DeleteFunc(slices.Clone(f.servers), func(s *server) bool { return s == leader })
 		learner, repaired := followers[0], followers[1]
 		status, _ := f.findLeaderStatus(shard)
-		leadership{status, leader}.requestChange(replica.Change{Kind: replica.Demote, NodeID: learner.node.ID(), Address: learner.Address()}, ignoreDescriptor)
+		leadership{status, leader}.requestChange(reconfig.Change{Kind: reconfig.Demote, NodeID: learner.node.ID(), Address: learner.Address()}, ignoreDescriptor)
 		require.True(t, f.RunUntil(func() bool {
 			member, _ := repaired.findReplica(shard.newest.ID, findReplicaID(shard, repaired))
 			return len(member.Descriptor.ListVoters()) == 2

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
-	"github.com/jorvik-market/jorvik/internal/replication/replica"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
@@ -104,7 +104,7 @@ func TestDeadVoterAndDeadPendingLearnerAreBothNamed(t *testing.T) {
 		pending := f.addServer()
 		f.startServer(pending)
 		for _, leader := range f.findLeaders() {
-			leader.requestChange(replica.Change{Kind: replica.AddLearner, NodeID: pending.node.ID(), Address: pending.Address()}, ignoreDescriptor)
+			leader.requestChange(reconfig.Change{Kind: reconfig.AddLearner, NodeID: pending.node.ID(), Address: pending.Address()}, ignoreDescriptor)
 		}
 		f.RunFor(100 * time.Millisecond)
 		pending.Kill()

@@ -6,7 +6,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/cluster/placement"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
-	"github.com/jorvik-market/jorvik/internal/replication/replica"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 )
 
 const (
@@ -88,7 +88,7 @@ func (l *leader) executeSteps(steps []placement.Step) {
 	e, now := &l.executor, l.runtime.Now()
 	for i := range steps {
 		step := &steps[i]
-		if step.Kind == replica.Split {
+		if step.Kind == reconfig.Split {
 			_, term := l.group.Leader()
 			step.ChildID = l.allocateShardID(term)
 			l.propose(command{NextShardID: e.nextShardID})
@@ -119,7 +119,7 @@ func (l *leader) executeSteps(steps []placement.Step) {
 // shard, so it counts for more than a transfer, or a move, whose copying has its own limit.
 func (l *leader) limitRate(step *placement.Step, now time.Duration) {
 	delay := l.config.BalanceInterval
-	if step.Kind != replica.Split {
+	if step.Kind != reconfig.Split {
 		delay /= 4
 		l.getSession(step.Address).nextBalancingAt = now + delay
 	}

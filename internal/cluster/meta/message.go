@@ -8,6 +8,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/cluster/directory"
 	"github.com/jorvik-market/jorvik/internal/network/health"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 	"github.com/jorvik-market/jorvik/internal/replication/replica"
 )
@@ -49,7 +50,7 @@ type request struct {
 	Bootstrap *ClusterIdentity      `json:",omitzero"`
 	Verify    *replica.VerifyTicket `json:",omitzero"`
 	Recovery  *recovery.Request     `json:",omitzero"`
-	Change    *replica.Change       `json:",omitzero"`
+	Change    *reconfig.Change      `json:",omitzero"`
 
 	// BackupTask is for any server's BackupService, and BackupCall for the leader's.
 	BackupTask, BackupCall json.RawMessage `json:",omitzero"`

@@ -14,6 +14,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/cluster/tso"
 	"github.com/jorvik-market/jorvik/internal/network/monitor"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 	"github.com/jorvik-market/jorvik/internal/replication/replica"
 )
@@ -216,7 +217,7 @@ func (s *Server) newProbeReply(metadata *state) reply {
 	}}
 }
 
-func (s *Server) applyChange(change replica.Change) {
+func (s *Server) applyChange(change reconfig.Change) {
 	s.host.ApplyChange(change, func(_ keyspace.Descriptor, err error) {
 		if err != nil {
 			s.config.Logger.Debug("placement step failed", "kind", placement.GetStepName(change.Kind), "shard", change.ShardID, "error", err)

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
-	"github.com/jorvik-market/jorvik/internal/replication/replica"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 )
 
 // Differences in total count above these thresholds are balanced when no table
@@ -38,7 +38,7 @@ func (p *planner) planSplit(shard *shardState) {
 	})
 	position := shard.Range.Start + keyspace.Position(shard.getWidth()/2)
 	if (isTooWide || shard.SizeBytes > p.SplitSizeBytes) && !p.hasShardBetween(position, shard.Range.End) {
-		step := p.addStep(shard, replica.Split, 0, "")
+		step := p.addStep(shard, reconfig.Split, 0, "")
 		step.SplitPosition, step.IsBalancing = position, true
 	}
 }
@@ -124,6 +124,6 @@ func (p *planner) planTransfer(shard *shardState) {
 		chooseLeader = p.chooseGatheredLeader
 	}
 	if target := chooseLeader(shard, shard.voters[index], candidates); target.Address != shard.Leader {
-		p.addStep(shard, replica.TransferLeadership, target.NodeID, target.Address).IsBalancing = true
+		p.addStep(shard, reconfig.TransferLeadership, target.NodeID, target.Address).IsBalancing = true
 	}
 }

@@ -15,7 +15,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/network/health"
-	"github.com/jorvik-market/jorvik/internal/replication/replica"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 )
 
 const (
@@ -121,17 +121,17 @@ type Cluster struct {
 // Step is a change and the node that must run it. The ChildID of a split is left
 // to the caller.
 type Step struct {
-	replica.Change
+	reconfig.Change
 	Leader keyspace.Address
 	// IsBalancing marks the first step of optional work, which the caller paces.
 	IsBalancing bool
 }
 
-var stepNames = map[replica.ChangeKind]string{
-	replica.AddLearner: "add_learner", replica.Promote: "promote", replica.Demote: "demote",
-	replica.Remove: "remove", replica.TransferLeadership: "transfer_leadership", replica.Split: "split",
-	replica.Replace: "replace",
+var stepNames = map[reconfig.ChangeKind]string{
+	reconfig.AddLearner: "add_learner", reconfig.Promote: "promote", reconfig.Demote: "demote",
+	reconfig.Remove: "remove", reconfig.TransferLeadership: "transfer_leadership", reconfig.Split: "split",
+	reconfig.Replace: "replace",
 }
 
 // GetStepName returns the name of kind in logs and metrics.
-func GetStepName(kind replica.ChangeKind) string { return stepNames[kind] }
+func GetStepName(kind reconfig.ChangeKind) string { return stepNames[kind] }

@@ -2,9 +2,9 @@ package placement
 
 import "slices"
 
-// hasRoom reports whether the node's disk can take addedBytes beside the snapshots of its lagging learners.
+// hasCapacity reports whether the node's disk can take addedBytes beside the snapshots of its lagging learners.
 // Those count whole until they have caught up, which can only delay an addition.
-func (n *nodeState) hasRoom(addedBytes int64) bool {
+func (n *nodeState) hasCapacity(addedBytes int64) bool {
 	return n.UsableBytes == nil || n.incomingBytes+addedBytes <= *n.UsableBytes
 }
 
@@ -13,6 +13,6 @@ func (n *nodeState) hasRoom(addedBytes int64) bool {
 func (s *shardState) blocksOwnSnapshot(learner member) bool {
 	node := learner.node
 	currentVoters := slices.DeleteFunc(slices.Clone(s.voters), func(m member) bool { return m.isLagging || !s.canUse(m.node) })
-	return slices.Contains(s.Stalled, learner.ID) && node.HasDiskFault && !node.hasRoom(0) && *node.UsableBytes > 0 &&
+	return slices.Contains(s.Stalled, learner.ID) && node.HasDiskFault && !node.hasCapacity(0) && *node.UsableBytes > 0 &&
 		len(currentVoters) >= ReplicationFactor-1
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
-	"github.com/jorvik-market/jorvik/internal/replication/replica"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 )
 
 const testShardSize = 7 << 30
@@ -25,7 +25,7 @@ func newFullCluster(nodeCount int) *Cluster {
 	return cluster
 }
 
-func listDataSteps(cluster *Cluster, kind replica.ChangeKind) []Step {
+func listDataSteps(cluster *Cluster, kind reconfig.ChangeKind) []Step {
 	return slices.DeleteFunc(Plan(*cluster), func(step Step) bool { return step.Kind != kind || step.ShardID == keyspace.MetaShardID })
 }
 
@@ -47,14 +47,14 @@ func TestDeadNodeIsReplacedOnlyOnDisksWithRoom(t *testing.T) {
 	cluster := newFullCluster(9)
 	demoteNode(cluster, 8)
 	cluster.Nodes[8].Health = Dead
-	require.Empty(t, listDataSteps(cluster, replica.Remove), "the dead node's copies are kept for its return")
-	require.Empty(t, listDataSteps(cluster, replica.AddLearner))
+	require.Empty(t, listDataSteps(cluster, reconfig.Remove), "the dead node's copies are kept for its return")
+	require.Empty(t, listDataSteps(cluster, reconfig.AddLearner))
 
 	*cluster.Nodes[0].UsableBytes = 2*testShardSize + 1
-	for _, step := range listDataSteps(cluster, replica.Remove) {
+	for _, step := range listDataSteps(cluster, reconfig.Remove) {
 		cluster.applyStep(step)
 	}
-	additions := listDataSteps(cluster, replica.AddLearner)
+	additions := listDataSteps(cluster, reconfig.AddLearner)
 	require.Len(t, additions, 2)
 	for _, step := range additions {
 		require.Equal(t, cluster.Nodes[0].Address, step.Address)
@@ -66,16 +66,16 @@ func TestLearnerWhoseOldStoreLeavesNoRoomForASnapshotIsRemoved(t *testing.T) {
 		cluster := newFullCluster(3)
 		learnerCount := demoteNode(cluster, 2)
 		cluster.Nodes[2].HasDiskFault, cluster.Nodes[2].UsableBytes = true, &usableBytes
-		require.Empty(t, listDataSteps(cluster, replica.Remove), "before the stall")
+		require.Empty(t, listDataSteps(cluster, reconfig.Remove), "before the stall")
 		for i := range cluster.Shards {
 			cluster.Shards[i].Stalled = cluster.Shards[i].Lagging
 		}
 		if !isRemoved {
 			learnerCount = 0
 		}
-		require.Len(t, listDataSteps(cluster, replica.Remove), learnerCount, "usableBytes %d", usableBytes)
+		require.Len(t, listDataSteps(cluster, reconfig.Remove), learnerCount, "usableBytes %d", usableBytes)
 
 		cluster.Nodes[1].Health = Down
-		require.Empty(t, listDataSteps(cluster, replica.Remove), "beside one running voter")
+		require.Empty(t, listDataSteps(cluster, reconfig.Remove), "beside one running voter")
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
-	"github.com/jorvik-market/jorvik/internal/replication/replica"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 )
 
 // maxLayoutRounds bounds the planning for a new cluster. Only very uneven zones
@@ -141,23 +141,23 @@ func (c *Cluster) applyStep(step Step) {
 	shard.Replicas = slices.Clone(shard.Replicas)
 	index := slices.IndexFunc(shard.Replicas, func(r keyspace.Replica) bool { return r.NodeID == step.NodeID })
 	switch step.Kind {
-	case replica.AddLearner:
+	case reconfig.AddLearner:
 		shard.Replicas = append(shard.Replicas, keyspace.Replica{ID: shard.NextReplicaID, NodeID: step.NodeID, Address: step.Address, IsLearner: true})
 		shard.NextReplicaID++
-	case replica.Promote, replica.Demote:
-		shard.Replicas[index].IsLearner = step.Kind == replica.Demote
-	case replica.Replace:
+	case reconfig.Promote, reconfig.Demote:
+		shard.Replicas[index].IsLearner = step.Kind == reconfig.Demote
+	case reconfig.Replace:
 		shard.Replicas[index].IsLearner = false
 		replaced, _ := shard.FindMemberOnNode(step.ReplacedNodeID)
-		c.applyStep(Step{Change: replica.Change{Kind: replica.Remove, ShardID: shard.ID, NodeID: replaced.NodeID, Address: replaced.Address}})
-	case replica.Remove:
+		c.applyStep(Step{Change: reconfig.Change{Kind: reconfig.Remove, ShardID: shard.ID, NodeID: replaced.NodeID, Address: replaced.Address}})
+	case reconfig.Remove:
 		shard.Replicas = slices.Delete(shard.Replicas, index, index+1)
 		if shard.Leader == step.Address {
 			shard.Leader = shard.Replicas[0].Address
 		}
-	case replica.TransferLeadership:
+	case reconfig.TransferLeadership:
 		shard.Leader = step.Address
-	case replica.Split:
+	case reconfig.Split:
 		shard.SizeBytes /= 2
 		child := *shard
 		child.ID = c.Shards[len(c.Shards)-1].ID + 1

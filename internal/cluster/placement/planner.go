@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
-	"github.com/jorvik-market/jorvik/internal/replication/replica"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 )
 
 // Plan returns the next steps, at most one per shard. Repairs come first, then
@@ -189,12 +189,12 @@ func (p *planner) addShard(shard Shard, nodesByAddress map[keyspace.Address]*nod
 }
 
 // addStep records a step and keeps the shard's nodes out of further balancing.
-func (p *planner) addStep(shard *shardState, kind replica.ChangeKind, nodeID keyspace.NodeID, address keyspace.Address) *Step {
+func (p *planner) addStep(shard *shardState, kind reconfig.ChangeKind, nodeID keyspace.NodeID, address keyspace.Address) *Step {
 	shard.IsChanging = true
 	for _, voter := range shard.voters {
 		voter.node.isBusy = true
 	}
-	change := replica.Change{Kind: kind, ShardID: shard.ID, Epoch: shard.Epoch, NodeID: nodeID, Address: address}
+	change := reconfig.Change{Kind: kind, ShardID: shard.ID, Epoch: shard.Epoch, NodeID: nodeID, Address: address}
 	p.steps = append(p.steps, Step{Change: change, Leader: shard.Leader})
 	return &p.steps[len(p.steps)-1]
 }
@@ -206,7 +206,7 @@ func (p *planner) addLearner(shard *shardState, target *nodeState) *Step {
 	if shard.ID != keyspace.MetaShardID {
 		target.replicas.add(shard)
 	}
-	return p.addStep(shard, replica.AddLearner, target.ID, target.Address)
+	return p.addStep(shard, reconfig.AddLearner, target.ID, target.Address)
 }
 
 func countInZone(members []member, zone string) int {
@@ -233,7 +233,7 @@ func (p *planner) chooseTarget(shard *shardState, members []member, isEligible f
 	}
 	var best *nodeState
 	for _, node := range p.nodes {
-		if !isEligible(node) || shard.hasMemberOn(node) || shard.ID != keyspace.MetaShardID && !node.hasRoom(shard.SizeBytes) {
+		if !isEligible(node) || shard.hasMemberOn(node) || shard.ID != keyspace.MetaShardID && !node.hasCapacity(shard.SizeBytes) {
 			continue
 		}
 		if best == nil || cmp.Or(

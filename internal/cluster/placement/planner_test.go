@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
-	"github.com/jorvik-market/jorvik/internal/replication/replica"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 )
 
 const testMaxRounds = 5000
@@ -155,7 +155,7 @@ func TestOversizedShardSplitsInTheMiddle(t *testing.T) {
 	shard.SizeBytes = cluster.SplitSizeBytes + 1
 	steps := Plan(*cluster)
 	require.Len(t, steps, 1)
-	require.Equal(t, replica.Split, steps[0].Kind)
+	require.Equal(t, reconfig.Split, steps[0].Kind)
 	require.Equal(t, (shard.Range.Start+shard.Range.End)/2, steps[0].SplitPosition)
 }
 
@@ -175,7 +175,7 @@ func TestDemotedNodeWithoutSpareIsKeptAndPromotedBack(t *testing.T) {
 	setHealth(cluster, 2, Dead)
 	for _, shard := range cluster.Shards {
 		// The shard's leader takes this step by itself.
-		cluster.applyStep(Step{Change: replica.Change{Kind: replica.Demote, ShardID: shard.ID, NodeID: cluster.Nodes[2].ID}})
+		cluster.applyStep(Step{Change: reconfig.Change{Kind: reconfig.Demote, ShardID: shard.ID, NodeID: cluster.Nodes[2].ID}})
 	}
 	require.True(t, cluster.converge(testMaxRounds))
 	require.Equal(t, []int{0, 0, 13}, countByNode(cluster, isLearner))
@@ -206,7 +206,7 @@ func TestLaggingLearnerIsAwaitedAndLostMemberIsRemoved(t *testing.T) {
 	last.IsLearner, shard.Lagging = true, []keyspace.ReplicaID{last.ID}
 	require.Empty(t, Plan(*cluster))
 	shard.Lost = shard.Lagging
-	expected := replica.Change{Kind: replica.Remove, ShardID: shard.ID, Epoch: shard.Epoch, NodeID: last.NodeID, Address: last.Address}
+	expected := reconfig.Change{Kind: reconfig.Remove, ShardID: shard.ID, Epoch: shard.Epoch, NodeID: last.NodeID, Address: last.Address}
 	require.Equal(t, []Step{{Change: expected, Leader: shard.Leader}}, Plan(*cluster))
 	shard.IsChanging = true
 	require.Empty(t, Plan(*cluster))
@@ -234,7 +234,7 @@ func requireSafeSteps(t *testing.T, cluster *Cluster, steps []Step) {
 		shard := cluster.Shards[slices.IndexFunc(cluster.Shards, func(s Shard) bool { return s.ID == step.ShardID })]
 		voterCount, isCurrentVoter := 0, false
 		for _, r := range shard.Replicas {
-			require.False(t, step.Kind == replica.AddLearner && r.Address == step.Address)
+			require.False(t, step.Kind == reconfig.AddLearner && r.Address == step.Address)
 			if !r.IsLearner {
 				voterCount++
 				isCurrentVoter = isCurrentVoter || r.NodeID == step.NodeID && slices.ContainsFunc(cluster.Nodes, func(n Node) bool { return n.ID == r.NodeID })
@@ -244,7 +244,7 @@ func requireSafeSteps(t *testing.T, cluster *Cluster, steps []Step) {
 				isBalancing[r.Address] = true
 			}
 		}
-		if step.Kind == replica.Remove && isCurrentVoter {
+		if step.Kind == reconfig.Remove && isCurrentVoter {
 			require.Greater(t, voterCount, ReplicationFactor, "shard %d loses a voter before it has the replacement", shard.ID)
 		}
 	}
@@ -298,7 +298,7 @@ func TestNoSplitCreatesAChildOverAListedShard(t *testing.T) {
 	cluster := newCluster(3, 1)
 	cluster.Shards, cluster.SplitSizeBytes = cluster.Shards[1:2], 1
 	cluster.Shards[0].SizeBytes = 2
-	isSplit := func(step Step) bool { return step.Kind == replica.Split }
+	isSplit := func(step Step) bool { return step.Kind == reconfig.Split }
 	require.True(t, slices.ContainsFunc(Plan(*cluster), isSplit))
 
 	listed := cluster.Shards[0]

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/jorvik-market/jorvik/internal/replication/replica"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 )
 
 // maxLearnersPerNode bounds the replicas that a node receives at once.
@@ -14,7 +14,7 @@ const maxLearnersPerNode = 4
 // nodes that stay. It also completes the moves that planMove begins.
 func (p *planner) planRepair(shard *shardState) {
 	if len(shard.lost) > 0 {
-		p.addStep(shard, replica.Remove, shard.lost[0].NodeID, shard.lost[0].Address)
+		p.addStep(shard, reconfig.Remove, shard.lost[0].NodeID, shard.lost[0].Address)
 		return
 	}
 	retained := slices.DeleteFunc(slices.Clone(shard.voters), func(m member) bool { return m.node.mustBeReplaced() })
@@ -24,7 +24,7 @@ func (p *planner) planRepair(shard *shardState) {
 		spare = p.chooseSpare(shard, retained)
 	} else if len(shard.unregistered) > 0 {
 		// An earlier removal would cost a working copy, and the leader refuses one that leaves a single voter.
-		p.addStep(shard, replica.Remove, shard.unregistered[0].NodeID, shard.unregistered[0].Address)
+		p.addStep(shard, reconfig.Remove, shard.unregistered[0].NodeID, shard.unregistered[0].Address)
 		return
 	}
 	if p.planLearners(shard, spare != nil || !isUnderReplicated) {
@@ -33,10 +33,10 @@ func (p *planner) planRepair(shard *shardState) {
 	switch {
 	case len(shard.voters) > shard.expectedVoterCount:
 		removed := chooseRemoval(shard, shard.voters)
-		p.addStep(shard, replica.Remove, removed.NodeID, removed.Address)
+		p.addStep(shard, reconfig.Remove, removed.NodeID, removed.Address)
 	case spare != nil:
 		if successor, isNeeded := shard.chooseRepairLeader(spare); isNeeded {
-			p.addStep(shard, replica.TransferLeadership, successor.NodeID, successor.Address)
+			p.addStep(shard, reconfig.TransferLeadership, successor.NodeID, successor.Address)
 		} else if spare.learnerCount < maxLearnersPerNode {
 			p.addLearner(shard, spare)
 		}
@@ -77,7 +77,7 @@ func (p *planner) planLearners(shard *shardState, canReplace bool) (mustWait boo
 	for _, learner := range shard.learners {
 		switch hasFailed := learner.node.Health == Dead || slices.Contains(shard.Stalled, learner.ID); {
 		case learner.node.IsDecommissioning || hasFailed && canReplace || shard.blocksOwnSnapshot(learner):
-			p.addStep(shard, replica.Remove, learner.NodeID, learner.Address)
+			p.addStep(shard, reconfig.Remove, learner.NodeID, learner.Address)
 			return true
 		case learner.node.Health >= Live && !learner.isLagging:
 			p.planPromotion(shard, learner)
@@ -92,10 +92,10 @@ func (p *planner) planLearners(shard *shardState, canReplace bool) (mustWait boo
 // planPromotion makes learner a voter. If the shard has all its voters, learner replaces one, or is removed if it contributes least.
 func (p *planner) planPromotion(shard *shardState, learner member) {
 	if len(shard.voters) < shard.expectedVoterCount {
-		p.addStep(shard, replica.Promote, learner.NodeID, learner.Address)
+		p.addStep(shard, reconfig.Promote, learner.NodeID, learner.Address)
 	} else if removed := chooseRemoval(shard, append(slices.Clip(shard.voters), learner)); removed.ID == learner.ID {
-		p.addStep(shard, replica.Remove, learner.NodeID, learner.Address)
+		p.addStep(shard, reconfig.Remove, learner.NodeID, learner.Address)
 	} else {
-		p.addStep(shard, replica.Replace, learner.NodeID, learner.Address).ReplacedNodeID = removed.NodeID
+		p.addStep(shard, reconfig.Replace, learner.NodeID, learner.Address).ReplacedNodeID = removed.NodeID
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
-	"github.com/jorvik-market/jorvik/internal/replication/replica"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 )
 
 // Each duration is in heartbeat intervals, and doubles with each stall up to maxStallDoublingCount
@@ -58,15 +58,15 @@ func (d *StallDetector) getShard(id keyspace.ShardID) *shardProgress {
 }
 
 // RecordStep reports whether step is the first repetition that counts as a stall.
-func (d *StallDetector) RecordStep(now, interval time.Duration, step replica.Change) (isNewStall bool) {
+func (d *StallDetector) RecordStep(now, interval time.Duration, step reconfig.Change) (isNewStall bool) {
 	shard := d.getShard(step.ShardID)
-	if step.Kind == replica.Promote || step.Kind == replica.Replace {
+	if step.Kind == reconfig.Promote || step.Kind == reconfig.Replace {
 		shard.stallCount = 0
 	}
-	if step.Kind == replica.TransferLeadership {
+	if step.Kind == reconfig.TransferLeadership {
 		clear(shard.additionCounts)
 	}
-	if step.Kind != replica.AddLearner {
+	if step.Kind != reconfig.AddLearner {
 		return false
 	}
 	if shard.epoch != step.Epoch {

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
-	"github.com/jorvik-market/jorvik/internal/replication/replica"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 )
 
 // No node knows of a broken link, as when the spare shares no shard with the voters.
@@ -25,7 +25,7 @@ func TestStayingVotersTakeTurnsToAddALearner(t *testing.T) {
 		detector.MarkStalls(now, time.Second, cluster)
 		step := Plan(cluster)[0]
 		detector.RecordStep(now, time.Second, step.Change)
-		if step.Kind == replica.TransferLeadership {
+		if step.Kind == reconfig.TransferLeadership {
 			cluster.Shards[0].Leader, successors = step.Address, append(successors, step.Address)
 		}
 	}
@@ -34,7 +34,7 @@ func TestStayingVotersTakeTurnsToAddALearner(t *testing.T) {
 
 func TestDecommissionDoesNotNameAFinishedTransfer(t *testing.T) {
 	shard := keyspace.Descriptor{Epoch: 1}
-	step := Step{Change: replica.Change{Kind: replica.TransferLeadership, Epoch: 1, Address: "s2"}, Leader: "s1"}
+	step := Step{Change: reconfig.Change{Kind: reconfig.TransferLeadership, Epoch: 1, Address: "s2"}, Leader: "s1"}
 	require.Contains(t, NodeIndex{}.ExplainMove(shard, "s1", "s3", step), "transfer_leadership")
 	require.Contains(t, NodeIndex{}.ExplainMove(shard, "s2", "s3", step), "no other server can take a replica")
 }

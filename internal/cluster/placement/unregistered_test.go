@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
-	"github.com/jorvik-market/jorvik/internal/replication/replica"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 )
 
 func TestUnregisteredVoterIsRemovedFirstOnlyIfItDoesNotWork(t *testing.T) {
@@ -15,19 +15,19 @@ func TestUnregisteredVoterIsRemovedFirstOnlyIfItDoesNotWork(t *testing.T) {
 	}
 	for name, test := range map[string]struct {
 		change       func(shard *Shard, voter *keyspace.Replica, node *Node)
-		expectedKind replica.ChangeKind
+		expectedKind reconfig.ChangeKind
 	}{
-		"unknown address":     {func(_ *Shard, voter *keyspace.Replica, _ *Node) { voter.Address = "unknown" }, replica.AddLearner},
-		"silent former disk":  {func(_ *Shard, _ *keyspace.Replica, node *Node) { node.Health = Down }, replica.AddLearner},
-		"running replacement": {func(*Shard, *keyspace.Replica, *Node) {}, replica.Remove},
-		"lagging":             {markLagging, replica.AddLearner},
+		"unknown address":     {func(_ *Shard, voter *keyspace.Replica, _ *Node) { voter.Address = "unknown" }, reconfig.AddLearner},
+		"silent former disk":  {func(_ *Shard, _ *keyspace.Replica, node *Node) { node.Health = Down }, reconfig.AddLearner},
+		"running replacement": {func(*Shard, *keyspace.Replica, *Node) {}, reconfig.Remove},
+		"lagging":             {markLagging, reconfig.AddLearner},
 		"lagging second voter": {func(shard *Shard, voter *keyspace.Replica, _ *Node) {
 			voter.Address, shard.Lagging = "unknown", []keyspace.ReplicaID{voter.ID}
 			shard.Replicas = []keyspace.Replica{shard.Replicas[0], *voter}
-		}, replica.AddLearner},
+		}, reconfig.AddLearner},
 		"lost": {func(shard *Shard, voter *keyspace.Replica, _ *Node) {
 			voter.Address, shard.Lost = "unknown", []keyspace.ReplicaID{voter.ID}
-		}, replica.Remove},
+		}, reconfig.Remove},
 	} {
 		cluster := newCluster(4, 1)
 		cluster.Shards = cluster.Shards[1:2]

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
-	"github.com/jorvik-market/jorvik/internal/replication/replica"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 )
 
 func TestRepairAvoidsAnUnusableSpare(t *testing.T) {
@@ -37,7 +37,7 @@ func TestStalledLearnerIsRemovedOnlyIfItCanBeReplaced(t *testing.T) {
 	learner.IsLearner, shard.Lagging, shard.Stalled = true, []keyspace.ReplicaID{learner.ID}, []keyspace.ReplicaID{learner.ID}
 	require.Empty(t, Plan(*cluster))
 	addNodes(cluster, 1, 1)
-	expected := replica.Change{Kind: replica.Remove, ShardID: shard.ID, Epoch: shard.Epoch, NodeID: learner.NodeID, Address: learner.Address}
+	expected := reconfig.Change{Kind: reconfig.Remove, ShardID: shard.ID, Epoch: shard.Epoch, NodeID: learner.NodeID, Address: learner.Address}
 	require.Equal(t, []Step{{Change: expected, Leader: shard.Leader}}, Plan(*cluster))
 }
 
@@ -69,7 +69,7 @@ func TestMetadataGroupReturnsToAZoneBesideADegradedVoter(t *testing.T) {
 	cluster.Nodes[cluster.Shards[0].Replicas[0].NodeID-1].IsInBackoff = true
 	step := Plan(*cluster)[0]
 	require.Equal(t, keyspace.MetaShardID, step.ShardID)
-	require.Equal(t, replica.AddLearner, step.Kind)
+	require.Equal(t, reconfig.AddLearner, step.Kind)
 	require.Equal(t, "zone-2", cluster.Nodes[step.NodeID-1].Zone)
 }
 
@@ -82,7 +82,7 @@ func TestMoveRemovesTheVoterWithADiskFault(t *testing.T) {
 		cluster.Nodes[faultyIndex].HasDiskFault = true
 		var removed []keyspace.Address
 		for _, step := range Plan(*cluster) {
-			if step.ShardID == shard.ID && step.Kind == replica.Remove {
+			if step.ShardID == shard.ID && step.Kind == reconfig.Remove {
 				removed = append(removed, step.Address)
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
@@ -14,7 +15,7 @@ import (
 func (c *cluster) splitShard(position keyspace.Position, child keyspace.ShardID) {
 	c.t.Helper()
 	c.waitUntil("the split", func() bool {
-		return c.tryChange(c.waitForLeader(0).node, Change{Kind: Split, SplitPosition: position, ChildID: child}) == nil
+		return c.tryChange(c.waitForLeader(0).node, reconfig.Change{Kind: reconfig.Split, SplitPosition: position, ChildID: child}) == nil
 	})
 	c.waitForLeader(position)
 }
@@ -74,7 +75,7 @@ func TestAcceptedLossOfASplitLeavesASurvivingChildItsKeys(t *testing.T) {
 		c.listInDirectory(6)
 		c.splitShard(4, 4)
 		c.waitUntil("a learner", func() bool {
-			return c.tryChange(c.waitForLeader(4).node, Change{Kind: AddLearner, ShardID: 4, NodeID: c.nodes[3].id, Address: c.nodes[3].Address()}) == nil
+			return c.tryChange(c.waitForLeader(4).node, reconfig.Change{Kind: reconfig.AddLearner, ShardID: 4, NodeID: c.nodes[3].id, Address: c.nodes[3].Address()}) == nil
 		})
 		c.write(4)
 		c.RunFor(time.Second)
@@ -87,7 +88,7 @@ func TestAcceptedLossOfASplitLeavesASurvivingChildItsKeys(t *testing.T) {
 // Node 0's disk is an old copy and node 1 is gone, so only the learner has the last write.
 func TestAcceptedLossKeepsTheCommitsOfALearner(t *testing.T) {
 	c := newCluster(t, clusterOptions{})
-	c.changeMember(Demote, c.nodes[2])
+	c.changeMember(reconfig.Demote, c.nodes[2])
 	c.waitForConvergence()
 	image := c.nodes[0].copyDisk()
 	c.writeMany(positionCount)
@@ -118,7 +119,7 @@ func TestAcceptedLossCreatesNoChildAgainWhileAServerIsSilent(t *testing.T) {
 				if test.listsChild {
 					c.listInDirectory(4)
 				}
-				c.changeMemberAt(4, AddLearner, silent)
+				c.changeMemberAt(4, reconfig.AddLearner, silent)
 				if test.listsLearner {
 					c.listInDirectory(4)
 				}

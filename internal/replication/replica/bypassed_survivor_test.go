@@ -10,6 +10,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
@@ -40,7 +41,7 @@ func (c *cluster) declareAfterUnseenRemoval() uint64 {
 	c.writeMany(positionCount)
 	c.RunFor(time.Second)
 	c.blockRaft(removed, retained)
-	erased.host.ApplyChange(Change{Kind: Remove, ShardID: firstShard, Epoch: 1, NodeID: removed.id}, ignoreResult)
+	erased.host.ApplyChange(reconfig.Change{Kind: reconfig.Remove, ShardID: firstShard, Epoch: 1, NodeID: removed.id}, ignoreResult)
 	c.RunFor(10 * time.Millisecond)
 	erased.eraseDisk()
 	erased.start()

@@ -11,6 +11,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/replication/codec"
 	"github.com/jorvik-market/jorvik/internal/replication/peer"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
@@ -26,7 +27,7 @@ const (
 
 // pendingChange is a call of ApplyChange in progress.
 type pendingChange struct {
-	Change
+	reconfig.Change
 	done      func(keyspace.Descriptor, error)
 	startTime time.Duration
 	stage     changeStage
@@ -34,7 +35,7 @@ type pendingChange struct {
 	leadership *leadership
 }
 
-func (r *replica) beginChange(change Change, done func(keyspace.Descriptor, error)) {
+func (r *replica) beginChange(change reconfig.Change, done func(keyspace.Descriptor, error)) {
 	switch {
 	case r.leadership == nil:
 		done(r.appliedMembership.Descriptor, ErrNotLeader)
@@ -71,7 +72,7 @@ func (r *replica) advanceChange() {
 		r.finishChange(nil)
 	case c.Epoch != r.appliedMembership.Epoch:
 		r.finishChange(fmt.Errorf("%w: shard %d is at epoch %d, not %d", ErrStaleEpoch, r.shard, r.appliedMembership.Epoch, c.Epoch))
-	case c.Kind != TransferLeadership && r.hasUnconfirmedChild():
+	case c.Kind != reconfig.TransferLeadership && r.hasUnconfirmedChild():
 	default:
 		r.refreshFollowers()
 		if err := r.executeChange(c); err != nil {
@@ -87,7 +88,7 @@ func (r *replica) observeTransfer() {
 	case r.leadership == c.leadership && r.leadership.transferTarget == 0:
 		r.finishChange(ErrTimeout)
 	case r.leadership == c.leadership || r.leaderID == 0:
-	case c.Kind == TransferLeadership && leader.NodeID == c.NodeID:
+	case c.Kind == reconfig.TransferLeadership && leader.NodeID == c.NodeID:
 		r.finishChange(nil)
 	default:
 		r.finishChange(ErrNotLeader)
@@ -96,17 +97,17 @@ func (r *replica) observeTransfer() {
 
 // executeChange takes the next step of c, or returns nil to be called again.
 func (r *replica) executeChange(c *pendingChange) error {
-	if r.appliedMembership.Replacement.IsInProgress() && c.Kind != TransferLeadership && c.Change != r.getReplacementExit() {
+	if r.appliedMembership.Replacement.IsInProgress() && c.Kind != reconfig.TransferLeadership && c.Change != r.getReplacementExit() {
 		return fmt.Errorf("%w: shard %d is replacing a voter", ErrChangeInProgress, r.shard)
 	}
 	switch c.Kind {
-	case Replace:
+	case reconfig.Replace:
 		return r.proposeReplacement(c)
-	case AddLearner:
+	case reconfig.AddLearner:
 		return r.proposeLearner(c)
-	case Split:
+	case reconfig.Split:
 		return r.proposeSplit(c)
-	case Promote, Demote, Remove, TransferLeadership:
+	case reconfig.Promote, reconfig.Demote, reconfig.Remove, reconfig.TransferLeadership:
 	default:
 		return fmt.Errorf("%w: unknown kind %d", ErrInvalidChange, c.Kind)
 	}
@@ -115,12 +116,12 @@ func (r *replica) executeChange(c *pendingChange) error {
 	switch {
 	case !isMember:
 		return fmt.Errorf("%w: shard %d has no member on node %d", ErrInvalidChange, r.shard, c.NodeID)
-	case c.Kind == Promote && !member.IsLearner, c.Kind == Demote && member.IsLearner, c.Kind == TransferLeadership && f == nil:
+	case c.Kind == reconfig.Promote && !member.IsLearner, c.Kind == reconfig.Demote && member.IsLearner, c.Kind == reconfig.TransferLeadership && f == nil:
 		r.finishChange(nil)
 		return nil
 	case f == nil:
 		return r.transferForChange(c, r.chooseSuccessor())
-	case c.Kind == TransferLeadership:
+	case c.Kind == reconfig.TransferLeadership:
 		return r.transferForChange(c, f)
 	default:
 		return r.proposeMemberChange(c, f)
@@ -129,7 +130,7 @@ func (r *replica) executeChange(c *pendingChange) error {
 
 func (r *replica) transferForChange(c *pendingChange, target *follower) error {
 	if target == nil || !r.canSucceed(target) || r.isDamaged(target) ||
-		c.Kind == TransferLeadership && !r.mayTransferTo(target.Address) {
+		c.Kind == reconfig.TransferLeadership && !r.mayTransferTo(target.Address) {
 		return fmt.Errorf("%w: no suitable voter can take over shard %d", ErrNotCaughtUp, r.shard)
 	}
 	c.stage = stageTransferring
@@ -175,20 +176,20 @@ func (r *replica) proposeMemberChange(c *pendingChange, f *follower) error {
 	index := slices.Index(next.Replicas, f.Replica)
 	changeType := raftpb.ConfChangeRemoveNode
 	switch c.Kind {
-	case Promote:
+	case reconfig.Promote:
 		next.Replicas[index].IsLearner, changeType = false, raftpb.ConfChangeAddNode
-	case Demote:
+	case reconfig.Demote:
 		next.Replicas[index].IsLearner, changeType = true, raftpb.ConfChangeAddLearnerNode
 	default:
 		next.Replicas = slices.Delete(next.Replicas, index, index+1)
 	}
 	next.Replacement = keyspace.Replacement{}
-	if c.Kind == Promote && !r.isPromotable(f) || !r.hasFollowerQuorum(next.Descriptor, r.isCurrent) {
+	if c.Kind == reconfig.Promote && !r.isPromotable(f) || !r.hasFollowerQuorum(next.Descriptor, r.isCurrent) {
 		return fmt.Errorf("%w: shard %d, node %d", ErrNotCaughtUp, r.shard, c.NodeID)
 	}
 	// The outgoing voter has passed checkRemainingVoters when its replacement began, and no other change may precede its removal.
 	endsReplacement := r.appliedMembership.Replacement.IsInProgress()
-	if c.Kind != Promote && !f.IsLearner {
+	if c.Kind != reconfig.Promote && !f.IsLearner {
 		if err := r.checkRemainingVoters(next.Descriptor, f, c.Kind); err != nil && !endsReplacement {
 			return err
 		}
@@ -216,15 +217,15 @@ func (r *replica) isPromotable(f *follower) bool {
 }
 
 // checkRemainingVoters returns an error if next, which a change of the given kind leaves without the voter leaving, would depend on a faulty node.
-func (r *replica) checkRemainingVoters(next keyspace.Descriptor, leaving *follower, kind ChangeKind) error {
+func (r *replica) checkRemainingVoters(next keyspace.Descriptor, leaving *follower, kind reconfig.ChangeKind) error {
 	// A voter that may return is worth more than one whose disk may accept no entry. A server
 	// that is shutting down gains by a demotion, since it restarts without that voter (S15).
 	isReliable := func(member keyspace.Replica) bool {
 		condition := r.getMemberCondition(member)
-		return (member.ID == r.id || r.isCurrent(r.findFollower(member.ID))) && !condition.HasDiskFault && (!condition.IsDraining || kind == Demote)
+		return (member.ID == r.id || r.isCurrent(r.findFollower(member.ID))) && !condition.HasDiskFault && (!condition.IsDraining || kind == reconfig.Demote)
 	}
 	isFaulty := func(member keyspace.Replica) bool { return !r.getMemberCondition(member).CanLead() }
-	prefersFaultyVoter := kind != Demote && isReliable(leaving.Replica) && slices.ContainsFunc(next.ListVoters(), isFaulty)
+	prefersFaultyVoter := kind != reconfig.Demote && isReliable(leaving.Replica) && slices.ContainsFunc(next.ListVoters(), isFaulty)
 	if !r.isLost(leaving.Replica) && (prefersFaultyVoter || !next.HasQuorum(isReliable)) {
 		return fmt.Errorf("%w: without node %d, shard %d would depend on a node that has a disk fault or is shutting down", ErrNotCaughtUp, leaving.NodeID, r.shard)
 	}

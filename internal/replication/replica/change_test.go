@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
@@ -15,21 +16,21 @@ import (
 func TestRefusedChanges(t *testing.T) {
 	c := newCluster(t, clusterOptions{nodeCount: 4})
 	leader, follower, spare := c.nodes[0], c.nodes[1], c.nodes[3]
-	require.ErrorIs(t, c.tryChange(follower, Change{Kind: Remove, NodeID: leader.id}), ErrNotLeader)
-	require.ErrorIs(t, c.tryChange(spare, Change{Kind: Remove, NodeID: leader.id}), ErrNotLeader)
+	require.ErrorIs(t, c.tryChange(follower, reconfig.Change{Kind: reconfig.Remove, NodeID: leader.id}), ErrNotLeader)
+	require.ErrorIs(t, c.tryChange(spare, reconfig.Change{Kind: reconfig.Remove, NodeID: leader.id}), ErrNotLeader)
 	c.nodes[2].Kill()
 	for name, test := range map[string]struct {
-		change   Change
+		change   reconfig.Change
 		expected error
 	}{
-		"stale epoch":          {Change{Kind: Remove, Epoch: 9, NodeID: follower.id}, ErrStaleEpoch},
-		"unknown kind":         {Change{NodeID: follower.id}, ErrInvalidChange},
-		"not a member":         {Change{Kind: Promote, NodeID: spare.id}, ErrInvalidChange},
-		"address in use":       {Change{Kind: AddLearner, NodeID: spare.id, Address: follower.Address()}, ErrInvalidChange},
-		"wrong identity":       {Change{Kind: AddLearner, NodeID: spare.id + 1, Address: spare.Address()}, ErrNotCaughtUp},
-		"split at the start":   {Change{Kind: Split, SplitPosition: 0, ChildID: 3}, ErrInvalidChange},
-		"no live quorum after": {Change{Kind: Remove, NodeID: follower.id}, ErrNotCaughtUp},
-		"transfer to the dead": {Change{Kind: TransferLeadership, NodeID: c.nodes[2].id}, ErrNotCaughtUp},
+		"stale epoch":          {reconfig.Change{Kind: reconfig.Remove, Epoch: 9, NodeID: follower.id}, ErrStaleEpoch},
+		"unknown kind":         {reconfig.Change{NodeID: follower.id}, ErrInvalidChange},
+		"not a member":         {reconfig.Change{Kind: reconfig.Promote, NodeID: spare.id}, ErrInvalidChange},
+		"address in use":       {reconfig.Change{Kind: reconfig.AddLearner, NodeID: spare.id, Address: follower.Address()}, ErrInvalidChange},
+		"wrong identity":       {reconfig.Change{Kind: reconfig.AddLearner, NodeID: spare.id + 1, Address: spare.Address()}, ErrNotCaughtUp},
+		"split at the start":   {reconfig.Change{Kind: reconfig.Split, SplitPosition: 0, ChildID: 3}, ErrInvalidChange},
+		"no live quorum after": {reconfig.Change{Kind: reconfig.Remove, NodeID: follower.id}, ErrNotCaughtUp},
+		"transfer to the dead": {reconfig.Change{Kind: reconfig.TransferLeadership, NodeID: c.nodes[2].id}, ErrNotCaughtUp},
 	} {
 		c.RunFor(time.Millisecond)
 		require.ErrorIs(t, c.tryChange(leader, test.change), test.expected, name)
@@ -42,7 +43,7 @@ func TestIsolatedLeaderCannotRemoveMembers(t *testing.T) {
 	c.partition(c.nodes[0])
 	c.nodes[0].machines[firstShard].write(0, 0, func() { t.Error("the isolated leader acknowledged a write") })
 	for _, n := range c.nodes[1:] {
-		require.ErrorIs(t, c.tryChange(c.nodes[0], Change{Kind: Remove, NodeID: n.id}), ErrNotLeader)
+		require.ErrorIs(t, c.tryChange(c.nodes[0], reconfig.Change{Kind: reconfig.Remove, NodeID: n.id}), ErrNotLeader)
 	}
 	c.write(0)
 	c.Heal()
@@ -57,7 +58,7 @@ func TestDemotingDeadVoterReleasesRestartedReplica(t *testing.T) {
 	c.nodes[1].start()
 	c.RunFor(3 * time.Second)
 	require.Error(t, c.nodes[1].host.CheckReadiness())
-	c.changeMember(Demote, c.nodes[4])
+	c.changeMember(reconfig.Demote, c.nodes[4])
 	c.waitForConvergence()
 }
 
@@ -81,7 +82,7 @@ func TestReplicaRemovedWhileAbsentDeletesItself(t *testing.T) {
 			c := newCluster(t, clusterOptions{nodeCount: 5})
 			n := c.nodes[2]
 			test.leave(c, n)
-			c.changeMember(Remove, n)
+			c.changeMember(reconfig.Remove, n)
 			c.RunFor(time.Second)
 			test.rejoin(c, n)
 			c.waitUntil("the deletion", func() bool { return len(n.host.listReplicas()) == 0 })
@@ -96,7 +97,7 @@ func TestRemovedVoterReportsCommitOfItsRemoval(t *testing.T) {
 	c.Intercept(func(message simenv.Message) bool {
 		return getKind(message) != kindHeartbeat && decodeRaftMessage(message).GetCommit() < removalIndex
 	})
-	c.changeMember(Remove, c.nodes[3])
+	c.changeMember(reconfig.Remove, c.nodes[3])
 	c.nodes[0].Kill()
 	c.RunFor(time.Millisecond)
 	c.Intercept(nil)
@@ -113,7 +114,7 @@ func TestSplitStopsServingBeforeRangeChanges(t *testing.T) {
 	})
 	parent.read(func() { t.Error("a read of the whole range completed after the split") })
 	c.RunFor(time.Millisecond)
-	require.NoError(t, c.tryChange(c.nodes[0], Change{Kind: Split, SplitPosition: 4, ChildID: 3}))
+	require.NoError(t, c.tryChange(c.nodes[0], reconfig.Change{Kind: reconfig.Split, SplitPosition: 4, ChildID: 3}))
 	require.True(t, parent.isClosed)
 	require.True(t, c.tryWrite(4, 50*time.Millisecond), "the child elects a leader at once")
 	c.Intercept(nil)
@@ -130,7 +131,7 @@ func TestChildWaitsForLaggingParent(t *testing.T) {
 	c := newCluster(t, clusterOptions{})
 	getInstallCount := watchPath("replica_snapshot_installed")
 	c.nodes[2].StallDisk(800 * time.Millisecond)
-	require.NoError(t, c.tryChange(c.nodes[0], Change{Kind: Split, SplitPosition: 4, ChildID: 3}))
+	require.NoError(t, c.tryChange(c.nodes[0], reconfig.Change{Kind: reconfig.Split, SplitPosition: 4, ChildID: 3}))
 	c.writeMany(positionCount)
 	c.RunFor(500 * time.Millisecond)
 	require.Len(t, c.nodes[2].host.GetReplicas(), 1)
@@ -144,7 +145,7 @@ func TestParentSnapshotThatSkipsSplit(t *testing.T) {
 			c := newCluster(t, clusterOptions{tune: useSmallLimits})
 			n := c.nodes[2]
 			c.partition(n)
-			require.NoError(t, c.tryChange(c.nodes[0], Change{Kind: Split, SplitPosition: 4, ChildID: 3}))
+			require.NoError(t, c.tryChange(c.nodes[0], reconfig.Change{Kind: reconfig.Split, SplitPosition: 4, ChildID: 3}))
 			stopLoad := c.startLoad(4*time.Millisecond, 2000)
 			c.RunFor(4 * time.Second)
 			stopLoad()
@@ -153,8 +154,8 @@ func TestParentSnapshotThatSkipsSplit(t *testing.T) {
 			c.Heal()
 			if !isAnnounced {
 				c.waitUntil("the loss of the child", func() bool { return c.findFollowerStatus(4, n).IsLost })
-				for _, kind := range []ChangeKind{Remove, AddLearner} {
-					require.NoError(t, c.tryChange(c.waitForLeader(4).node, Change{Kind: kind, ShardID: 3, NodeID: n.id, Address: n.Address()}))
+				for _, kind := range []reconfig.ChangeKind{reconfig.Remove, reconfig.AddLearner} {
+					require.NoError(t, c.tryChange(c.waitForLeader(4).node, reconfig.Change{Kind: kind, ShardID: 3, NodeID: n.id, Address: n.Address()}))
 				}
 			}
 			c.waitForConvergence()
@@ -169,9 +170,9 @@ func TestSingleVoterGrowsAndRestarts(t *testing.T) {
 	c.nodes[0].start()
 	c.writeMany(positionCount)
 	c.addVoter(c.nodes[1])
-	require.ErrorIs(t, c.tryChange(c.nodes[0], Change{Kind: Remove, NodeID: c.nodes[1].id}), recovery.ErrTooFewVoters)
+	require.ErrorIs(t, c.tryChange(c.nodes[0], reconfig.Change{Kind: reconfig.Remove, NodeID: c.nodes[1].id}), recovery.ErrTooFewVoters)
 	c.addVoter(c.nodes[2])
-	c.changeMember(Remove, c.nodes[0])
+	c.changeMember(reconfig.Remove, c.nodes[0])
 	c.writeMany(positionCount)
 	require.NotSame(t, c.nodes[0], c.waitForLeader(0).node)
 }
@@ -183,7 +184,7 @@ func TestLeaderCommitsItsOwnRemoval(t *testing.T) {
 		m := decodeRaftMessage(message)
 		return m.GetType() != raftpb.MsgAppResp || m.GetReject() || message.From == c.nodes[2].Address()
 	})
-	c.nodes[0].host.ApplyChange(Change{Kind: Remove, ShardID: firstShard, Epoch: 1, NodeID: c.nodes[1].id}, ignoreResult)
+	c.nodes[0].host.ApplyChange(reconfig.Change{Kind: reconfig.Remove, ShardID: firstShard, Epoch: 1, NodeID: c.nodes[1].id}, ignoreResult)
 	c.waitUntil("the entry", func() bool { return c.nodes[1].getLog().GetLastIndex() > c.nodes[1].getStatus(firstShard).CommitIndex })
 	c.nodes[0].Kill()
 	c.Intercept(func(message simenv.Message) bool {
@@ -197,13 +198,13 @@ func TestLeaderCommitsItsOwnRemoval(t *testing.T) {
 func TestRestartedLearnerIsNotPromotedBeforeItRejoins(t *testing.T) {
 	c := newCluster(t, clusterOptions{nodeCount: 4})
 	leader, dead, learner := c.nodes[0], c.nodes[1], c.nodes[3]
-	c.changeMember(AddLearner, learner)
+	c.changeMember(reconfig.AddLearner, learner)
 	c.waitUntil("the learner to catch up", func() bool { return c.findFollowerStatus(0, learner).IsCaughtUp })
 	dead.Kill()
 	learner.Kill()
 	learner.start()
 	c.RunFor(50 * time.Millisecond)
-	promotion := Change{Kind: Promote, ShardID: firstShard, Epoch: leader.getStatus(firstShard).Descriptor.Epoch, NodeID: learner.id}
+	promotion := reconfig.Change{Kind: reconfig.Promote, ShardID: firstShard, Epoch: leader.getStatus(firstShard).Descriptor.Epoch, NodeID: learner.id}
 	require.ErrorIs(t, c.tryChange(leader, promotion), ErrNotCaughtUp)
 	c.write(0)
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/replication/codec"
 	"github.com/jorvik-market/jorvik/internal/replication/grouplog"
 	"github.com/jorvik-market/jorvik/internal/replication/peer"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
@@ -302,7 +303,7 @@ func (c *cluster) waitForConvergence() {
 }
 
 // tryChange runs change once on n, at n's epoch unless change has one.
-func (c *cluster) tryChange(n *testNode, change Change) (err error) {
+func (c *cluster) tryChange(n *testNode, change reconfig.Change) (err error) {
 	c.t.Helper()
 	change.ShardID = cmp.Or(change.ShardID, firstShard)
 	change.Epoch = cmp.Or(change.Epoch, n.getStatus(change.ShardID).Descriptor.Epoch)
@@ -313,17 +314,17 @@ func (c *cluster) tryChange(n *testNode, change Change) (err error) {
 }
 
 // changeMember repeats a change of firstShard until it succeeds.
-func (c *cluster) changeMember(kind ChangeKind, target *testNode) {
+func (c *cluster) changeMember(kind reconfig.ChangeKind, target *testNode) {
 	c.t.Helper()
 	c.changeMemberAt(0, kind, target)
 }
 
 // changeMemberAt is changeMember for the shard that has position.
-func (c *cluster) changeMemberAt(position keyspace.Position, kind ChangeKind, target *testNode) {
+func (c *cluster) changeMemberAt(position keyspace.Position, kind reconfig.ChangeKind, target *testNode) {
 	c.t.Helper()
 	c.waitUntil("a change to succeed", func() bool {
 		leader := c.waitForLeader(position)
-		err := c.tryChange(leader.node, Change{Kind: kind, ShardID: leader.group.Descriptor().ID, NodeID: target.id, Address: target.Address()})
+		err := c.tryChange(leader.node, reconfig.Change{Kind: kind, ShardID: leader.group.Descriptor().ID, NodeID: target.id, Address: target.Address()})
 		require.NotErrorIs(c.t, err, ErrInvalidChange)
 		return err == nil
 	})
@@ -331,8 +332,8 @@ func (c *cluster) changeMemberAt(position keyspace.Position, kind ChangeKind, ta
 
 func (c *cluster) addVoter(target *testNode) {
 	c.t.Helper()
-	c.changeMember(AddLearner, target)
-	c.changeMember(Promote, target)
+	c.changeMember(reconfig.AddLearner, target)
+	c.changeMember(reconfig.Promote, target)
 }
 
 // findFollowerStatus returns the leader's view of the member at n's address, or zero.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/replication/codec"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
@@ -18,10 +19,10 @@ func startBesideOldCopyWithoutConfirmingPeer(t *testing.T) *cluster {
 	c := newCluster(t, clusterOptions{nodeCount: 4})
 	restored := c.nodes[1]
 	c.splitShard(idlePosition, idleShard)
-	c.changeMemberAt(idlePosition, AddLearner, c.nodes[3])
-	c.changeMemberAt(idlePosition, Promote, c.nodes[3])
-	c.changeMemberAt(idlePosition, Remove, restored)
-	c.changeMember(Demote, c.nodes[2])
+	c.changeMemberAt(idlePosition, reconfig.AddLearner, c.nodes[3])
+	c.changeMemberAt(idlePosition, reconfig.Promote, c.nodes[3])
+	c.changeMemberAt(idlePosition, reconfig.Remove, restored)
+	c.changeMember(reconfig.Demote, c.nodes[2])
 	c.RunFor(time.Second)
 	old := restored.copyDisk()
 	lagging := map[keyspace.ShardID]keyspace.Address{firstShard: c.nodes[2].Address(), idleShard: c.nodes[3].Address()}

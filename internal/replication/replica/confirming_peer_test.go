@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/jorvik-market/jorvik/internal/replication/codec"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
@@ -56,7 +57,7 @@ func TestStoppedClusterTakesNoCommitsOfItsCopy(t *testing.T) {
 
 func TestLaggingVoterJoinsNoCopyThatHasRemovedTheThird(t *testing.T) {
 	c := newCluster(t, clusterOptions{})
-	own := c.startCopyBesideLaggingNode(Remove)
+	own := c.startCopyBesideLaggingNode(reconfig.Remove)
 	c.requireNoNewValue(15 * time.Second)
 	require.ErrorIs(t, c.nodes[0].host.CheckReadiness(), recovery.ErrNoConfirmingPeer)
 
@@ -70,7 +71,7 @@ func TestLaggingVoterJoinsNoCopyThatHasRemovedTheThird(t *testing.T) {
 // restartBesideOldCopy commits on nodes 0 and 1 after a restart of those in restarted, while node 2 is a learner that is
 // down. All three then start, node 1 on a copy from before that restart.
 func (c *cluster) restartBesideOldCopy(restarted ...*testNode) {
-	c.changeMember(Demote, c.nodes[2])
+	c.changeMember(reconfig.Demote, c.nodes[2])
 	c.nodes[2].Kill()
 	c.writeMany(positionCount)
 	old := c.nodes[1].copyDisk()
@@ -123,7 +124,7 @@ func TestRestartOfOneVoterNeedsNoConfirmingPeer(t *testing.T) {
 // The restarted voter wins the election, and so skips terms. Its peer has known a leader, so that is no cold start.
 func TestElectionBesideARunningVoterIsNoColdStart(t *testing.T) {
 	c := newCluster(t, clusterOptions{})
-	c.changeMember(TransferLeadership, c.nodes[0])
+	c.changeMember(reconfig.TransferLeadership, c.nodes[0])
 	c.Intercept(func(message simenv.Message) bool {
 		if getKind(message) != kindRaft || message.From != c.nodes[1].Address() {
 			return true
@@ -141,7 +142,7 @@ func TestElectionBesideAPromotedLearnerIsNoColdStart(t *testing.T) {
 	for seed := range uint64(10) {
 		c := newCluster(t, clusterOptions{seed: seed})
 		survivor, running, erased := c.nodes[0], c.nodes[1], c.nodes[2]
-		c.changeMember(Demote, running)
+		c.changeMember(reconfig.Demote, running)
 		c.writeMany(positionCount)
 		c.RunFor(time.Second)
 		old := survivor.copyDisk()
@@ -161,7 +162,7 @@ func TestElectionBesideAPromotedLearnerIsNoColdStart(t *testing.T) {
 
 func TestLearnerIsAConfirmingPeer(t *testing.T) {
 	c := newCluster(t, clusterOptions{})
-	c.changeMember(Demote, c.nodes[2])
+	c.changeMember(reconfig.Demote, c.nodes[2])
 	old := c.nodes[1].copyDisk()
 	for _, restoresCopy := range []bool{false, true} {
 		for _, n := range c.nodes {
@@ -226,7 +227,7 @@ func TestKnownBugMembershipOfAStoppedCopyNeedsARestart(t *testing.T) {
 // Node 2 misses a cold start and its own removal.
 func TestRemovedReplicaThatMissedAColdStartIsDeleted(t *testing.T) {
 	c := newCluster(t, clusterOptions{nodeCount: 4})
-	c.changeMember(Demote, c.nodes[2])
+	c.changeMember(reconfig.Demote, c.nodes[2])
 	c.nodes[2].Kill()
 	c.writeMany(positionCount)
 	for _, n := range c.nodes[:2] {

@@ -9,6 +9,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
 	"github.com/jorvik-market/jorvik/internal/replication/codec"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
@@ -28,11 +29,11 @@ func (c *cluster) delayFirstShard(duration time.Duration) {
 
 // The running replicas of the idle shard take the copy's membership before the first shard has shown its other history.
 func TestIdleShardDropsTheReportsOfAServerWithAConflict(t *testing.T) {
-	for name, change := range map[string]ChangeKind{"demotion": Demote, "removal": Remove} {
+	for name, change := range map[string]reconfig.ChangeKind{"demotion": reconfig.Demote, "removal": reconfig.Remove} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, clusterOptions{})
 			c.splitShard(idlePosition, idleShard)
-			c.changeMemberAt(idlePosition, TransferLeadership, c.nodes[1])
+			c.changeMemberAt(idlePosition, reconfig.TransferLeadership, c.nodes[1])
 			c.RunFor(time.Second)
 			copied := c.forkIdleCluster(func() { c.changeMemberAt(idlePosition, change, c.nodes[1]) })
 			c.write(0)
@@ -66,9 +67,9 @@ func TestDivergenceFromOtherServersProtectsAnIdleShard(t *testing.T) {
 			c := newCluster(t, clusterOptions{nodeCount: 5})
 			c.splitShard(idlePosition, idleShard)
 			for i, n := range c.nodes[3:] {
-				c.changeMemberAt(idlePosition, AddLearner, n)
-				c.changeMemberAt(idlePosition, Promote, n)
-				c.changeMemberAt(idlePosition, Remove, c.nodes[1+i])
+				c.changeMemberAt(idlePosition, reconfig.AddLearner, n)
+				c.changeMemberAt(idlePosition, reconfig.Promote, n)
+				c.changeMemberAt(idlePosition, reconfig.Remove, c.nodes[1+i])
 			}
 			c.RunFor(time.Second)
 			copied := c.forkIdleCluster(func() {})
@@ -97,7 +98,7 @@ func TestDirectoryAloneDeletesNoRetiredStore(t *testing.T) {
 	c.writeMany(positionCount)
 	n := c.nodes[2]
 	n.failMachine(firstShard, storage.ErrCorrupt)
-	c.changeMember(Remove, n)
+	c.changeMember(reconfig.Remove, n)
 	c.RunFor(time.Second)
 	require.Len(t, n.listRetiredStores(), 1)
 
@@ -113,7 +114,7 @@ func TestDirectoryAloneDeletesNoRetiredStore(t *testing.T) {
 func TestRestartsInTurnDropTheMembershipOfAStoppedCopy(t *testing.T) {
 	c := newCluster(t, clusterOptions{})
 	own := c.copyDisks()
-	copies := c.runCopy(own, func() { c.changeMember(Remove, c.nodes[1]) })
+	copies := c.runCopy(own, func() { c.changeMember(reconfig.Remove, c.nodes[1]) })
 	// Node 0 gets no rejoin response, from which it would learn that it has no confirming peer.
 	c.Intercept(func(message simenv.Message) bool {
 		return getKind(message) != kindRaft && (getKind(message) != kindRejoinResponse || message.To != c.nodes[0].Address())

@@ -11,13 +11,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
 // replaceDisks gives each of nodes a new identity, and a new replica.
 func (c *cluster) replaceDisks(nodes ...*testNode) {
 	for _, n := range nodes {
-		c.changeMember(Remove, n)
+		c.changeMember(reconfig.Remove, n)
 		n.eraseDisk()
 		n.start()
 		c.addVoter(n)
@@ -173,7 +174,7 @@ func TestDeclarationBesideAnOldCopyAndARemovedReplicaWaits(t *testing.T) {
 	c.RunFor(time.Second)
 	old := restored.copyDisk()
 	removed.Kill()
-	c.changeMember(Demote, removed)
+	c.changeMember(reconfig.Demote, removed)
 	c.moveReplica(removed, dead)
 	for _, n := range []*testNode{current, restored, dead} {
 		n.Kill()
@@ -224,7 +225,7 @@ func TestDeclaredServersThatReturnBlockNoRecovery(t *testing.T) {
 // Node 1 is declared lost as one of two voters, and node 2 as a learner.
 func TestDeclaredVoterOfTwoThatReturnsBlocksNoRecovery(t *testing.T) {
 	c := newCluster(t, clusterOptions{nodeCount: 5})
-	c.changeMember(Demote, c.nodes[2])
+	c.changeMember(reconfig.Demote, c.nodes[2])
 	c.RunFor(time.Second)
 	c.nodes[1].Kill()
 	c.nodes[2].Kill()
@@ -283,10 +284,10 @@ func TestNoRecoveryContinuesAChildOfACopy(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c, _ := startBesideCopy(t, 5, func(c *cluster) {
 				c.splitShard(idlePosition, idleShard)
-				c.changeMemberAt(idlePosition, AddLearner, c.nodes[3])
-				c.changeMemberAt(idlePosition, Promote, c.nodes[3])
-				c.changeMemberAt(idlePosition, Remove, c.nodes[1])
-				c.changeMemberAt(idlePosition, Remove, c.nodes[2])
+				c.changeMemberAt(idlePosition, reconfig.AddLearner, c.nodes[3])
+				c.changeMemberAt(idlePosition, reconfig.Promote, c.nodes[3])
+				c.changeMemberAt(idlePosition, reconfig.Remove, c.nodes[1])
+				c.changeMemberAt(idlePosition, reconfig.Remove, c.nodes[2])
 				changeParent(c)
 			})
 			c.nodes[3].Kill()
@@ -335,9 +336,9 @@ func TestDiskThatReturnsAfterAnAcceptedLossRecoversItsOtherShards(t *testing.T) 
 	c := newCluster(t, clusterOptions{nodeCount: 5})
 	c.writeMany(positionCount)
 	c.splitShard(idlePosition, idleShard)
-	c.changeMemberAt(idlePosition, AddLearner, c.nodes[3])
-	c.changeMemberAt(idlePosition, Promote, c.nodes[3])
-	c.changeMemberAt(idlePosition, Remove, c.nodes[2])
+	c.changeMemberAt(idlePosition, reconfig.AddLearner, c.nodes[3])
+	c.changeMemberAt(idlePosition, reconfig.Promote, c.nodes[3])
+	c.changeMemberAt(idlePosition, reconfig.Remove, c.nodes[2])
 	c.RunFor(time.Second)
 	c.nodes[3].Kill()
 	for range 3 {
@@ -367,7 +368,7 @@ func TestMissedElectionIsNotTakenForADeclaration(t *testing.T) {
 	c := newCluster(t, clusterOptions{nodeCount: 5})
 	c.writeMany(positionCount)
 	if c.waitForLeader(0).node != c.nodes[1] {
-		c.changeMember(TransferLeadership, c.nodes[1])
+		c.changeMember(reconfig.TransferLeadership, c.nodes[1])
 	}
 	c.writeMany(positionCount)
 	c.RunFor(time.Second)

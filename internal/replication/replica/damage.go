@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/replication/registry"
 )
 
@@ -77,7 +78,7 @@ func (r *replica) receiveDamageReport(sender keyspace.ReplicaID) {
 
 // demoteDamagedVoter does nothing if the group cannot spare voter now. The next tick repeats the call.
 func (r *replica) demoteDamagedVoter(voter keyspace.Replica) {
-	change := Change{Kind: Demote, ShardID: r.shard, Epoch: r.appliedMembership.Epoch, NodeID: voter.NodeID}
+	change := reconfig.Change{Kind: reconfig.Demote, ShardID: r.shard, Epoch: r.appliedMembership.Epoch, NodeID: voter.NodeID}
 	r.beginChange(change, func(_ keyspace.Descriptor, err error) {
 		if err == nil {
 			pathDamagedDemoted.Record()

@@ -13,6 +13,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/disk/durable"
 	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
@@ -228,7 +229,7 @@ func TestStoreWithoutARegistrationReplacesItsPredecessor(t *testing.T) {
 	c := newCluster(t, clusterOptions{tune: useOneSegment})
 	n := c.nodes[2]
 	image := n.copyDisk()
-	c.changeMember(Remove, n)
+	c.changeMember(reconfig.Remove, n)
 	c.addVoter(n)
 	c.waitForConvergence()
 	id := n.getStatus(firstShard).ReplicaID
@@ -244,7 +245,7 @@ func TestStoreWithoutARegistrationReplacesItsPredecessor(t *testing.T) {
 	c.waitUntil("the leader to hear the new process, which a learner must name", func() bool {
 		return c.waitForLeader(0).node.host.peers.GetStatus(keyspace.Replica{NodeID: n.id, Address: n.Address()}).Process == n.host.process
 	})
-	c.changeMember(Remove, n)
+	c.changeMember(reconfig.Remove, n)
 	c.addVoter(n)
 	c.waitForConvergence()
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/network/health"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
@@ -62,13 +63,13 @@ func TestSnapshotThatDegradesEachSenderFinishes(t *testing.T) {
 				}})
 				c.writeMany(600)
 				if voterCount == 2 {
-					c.changeMember(Remove, c.nodes[2])
+					c.changeMember(reconfig.Remove, c.nodes[2])
 				}
 				if hasLoad {
 					c.startLoad(150*time.Millisecond, 0)
 				}
 				getDegradationCount := c.degradeSnapshotSenders()
-				c.changeMember(AddLearner, c.nodes[3])
+				c.changeMember(reconfig.AddLearner, c.nodes[3])
 				c.RunFor(time.Minute)
 				require.Zero(t, c.nodes[3].getStatus(firstShard).AppliedIndex, "the snapshot must take over a minute")
 				c.RunFor(2 * time.Minute)
@@ -114,7 +115,7 @@ func TestFirstDegradedSenderIsReplacedAfterAnotherVotersOutage(t *testing.T) {
 		c.RunFor(700 * time.Millisecond)
 		setDegraded(failed.Address(), running)
 		c.RunFor(5 * time.Second)
-		c.changeMember(AddLearner, c.nodes[3])
+		c.changeMember(reconfig.AddLearner, c.nodes[3])
 		c.RunFor(3 * time.Second)
 		sender := c.waitForLeader(0).node
 		setDegraded(sender.Address(), running)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
@@ -28,7 +29,7 @@ func (r *replica) demoteFailedVoter() {
 	for _, f := range r.leadership.followers {
 		status := r.host.peers.GetStatus(f.Replica)
 		if !f.IsLearner && (r.isLost(f.Replica) || isSettled && status.SilentTicks > r.host.clock.CountTicks(r.config.DemotionDelay)) {
-			change := Change{Kind: Demote, ShardID: r.shard, Epoch: r.appliedMembership.Epoch, NodeID: f.NodeID}
+			change := reconfig.Change{Kind: reconfig.Demote, ShardID: r.shard, Epoch: r.appliedMembership.Epoch, NodeID: f.NodeID}
 			r.beginChange(change, func(_ keyspace.Descriptor, err error) {
 				if err == nil {
 					pathVoterDemoted.Record()

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
@@ -29,7 +30,7 @@ func TestCommitAfterRemovalDoesNotDependOnRemovedVoter(t *testing.T) {
 	bufferedBytes := r.bufferedBytes
 	r.bufferedBytes += 1 << 40
 	leader.host.bufferedBytes.Add(1 << 40)
-	leader.host.ApplyChange(Change{Kind: Remove, ShardID: firstShard, Epoch: 1, NodeID: c.nodes[2].id}, ignoreResult)
+	leader.host.ApplyChange(reconfig.Change{Kind: reconfig.Remove, ShardID: firstShard, Epoch: 1, NodeID: c.nodes[2].id}, ignoreResult)
 	c.RunUntil(func() bool { return leader.getLog().GetLastIndex() == commandIndex }, time.Second)
 	c.RunUntil(func() bool { return r.commitIndex == commandIndex }, time.Second)
 	c.RunFor(time.Millisecond)
@@ -67,7 +68,7 @@ func TestSilentVoterIsDemotedSoThatAnotherCanRestart(t *testing.T) {
 		c.nodes[dead].start()
 		c.waitForConvergence()
 		require.ErrorIs(t, c.nodes[dead].host.CheckReadiness(), errAwaitsPromotion)
-		c.changeMember(Promote, c.nodes[dead])
+		c.changeMember(reconfig.Promote, c.nodes[dead])
 		c.waitUntil("readiness", func() bool { return c.nodes[dead].host.CheckReadiness() == nil })
 	}
 }
@@ -90,7 +91,7 @@ func TestDemotedVoterGetsNoMessageUntilTheDemotionApplies(t *testing.T) {
 	c := newCluster(t, clusterOptions{})
 	leader, staying, leaving := c.nodes[0], c.nodes[1], c.nodes[2]
 	staying.Pause()
-	leader.host.ApplyChange(Change{Kind: Demote, ShardID: firstShard, Epoch: 1, NodeID: leaving.id}, ignoreResult)
+	leader.host.ApplyChange(reconfig.Change{Kind: reconfig.Demote, ShardID: firstShard, Epoch: 1, NodeID: leaving.id}, ignoreResult)
 	c.RunFor(time.Millisecond)
 	c.Intercept(func(message simenv.Message) bool {
 		// It may answer the leaving voter's own requests.

@@ -12,6 +12,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
 	"github.com/jorvik-market/jorvik/internal/replication/codec"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/replication/registry"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
@@ -76,7 +77,7 @@ func (n *testNode) getFirstStoreDirectory() string {
 
 func (c *cluster) moveReplica(from, to *testNode) {
 	c.addVoter(to)
-	c.changeMember(Remove, from)
+	c.changeMember(reconfig.Remove, from)
 }
 
 func (c *cluster) moveOffNodes1And2() {
@@ -90,12 +91,12 @@ var copyExercises = map[string]func(*cluster){
 	"split":  func(c *cluster) { c.splitShard(4, 3) },
 	"demotions": func(c *cluster) {
 		for _, n := range c.nodes[:3] {
-			c.changeMember(Demote, n)
-			c.changeMember(Promote, n)
+			c.changeMember(reconfig.Demote, n)
+			c.changeMember(reconfig.Promote, n)
 		}
 	},
 	"one replaced disk": func(c *cluster) {
-		c.changeMember(Remove, c.nodes[1])
+		c.changeMember(reconfig.Remove, c.nodes[1])
 		c.nodes[1].eraseDisk()
 		c.nodes[1].start()
 		c.addVoter(c.nodes[1])
@@ -146,7 +147,7 @@ func TestDivergedCopySupersedesNoIntactReplica(t *testing.T) {
 // The copy's two voters elect a leader, which takes the intact replica for its learner.
 func TestDivergedLeaderReplacesNoStore(t *testing.T) {
 	c := newCluster(t, clusterOptions{})
-	copies := c.fork(func() { c.changeMember(Demote, c.nodes[2]) })
+	copies := c.fork(func() { c.changeMember(reconfig.Demote, c.nodes[2]) })
 	own := c.copyDisks()
 	for i, n := range c.nodes[:2] {
 		n.hasOtherHistory = true
@@ -287,7 +288,7 @@ func TestCopyOfAnIdleGroupDoesNotSupersedeItsLeader(t *testing.T) {
 		for seed := range uint64(20) {
 			t.Run(fmt.Sprintf("%s/seed=%d", name, seed), func(t *testing.T) {
 				c := newCluster(t, clusterOptions{nodeCount: 5, seed: seed})
-				c.changeMember(TransferLeadership, c.nodes[1])
+				c.changeMember(reconfig.TransferLeadership, c.nodes[1])
 				c.RunFor(time.Second)
 				diverged, commitIndex := c.nodes[0], c.nodes[1].getStatus(firstShard).CommitIndex
 				copied := c.forkIdleCluster(func() { exercise(c) })
@@ -334,7 +335,7 @@ func TestLaggingReplicaDropsTheMembershipOfAnotherHistory(t *testing.T) {
 			c := newCluster(t, clusterOptions{voterCount: 5})
 			old := c.nodes[2].copyDisk()
 			copies := c.fork(func() { copyExercises[name](c) })
-			c.changeMember(Demote, c.nodes[0])
+			c.changeMember(reconfig.Demote, c.nodes[0])
 			c.partition(c.nodes[0], c.nodes[2])
 			c.nodes[0].hasOtherHistory = true
 			c.nodes[0].restartOn(copies[0])
@@ -344,7 +345,7 @@ func TestLaggingReplicaDropsTheMembershipOfAnotherHistory(t *testing.T) {
 			c.Heal()
 			c.writeMany(positionCount)
 			c.waitForConvergence()
-			c.changeMember(TransferLeadership, c.nodes[2])
+			c.changeMember(reconfig.TransferLeadership, c.nodes[2])
 		})
 	}
 }
@@ -369,7 +370,7 @@ func TestCopyFromThePeriodWithOneVoterStopsLeading(t *testing.T) {
 	c.addVoter(c.nodes[1])
 	c.addVoter(c.nodes[2])
 	for _, leader := range c.nodes[1:] {
-		c.changeMember(TransferLeadership, leader)
+		c.changeMember(reconfig.TransferLeadership, leader)
 		c.write(0)
 	}
 	n.hasOtherHistory = true
@@ -400,14 +401,14 @@ func TestCopyFromThePeriodWithOneVoterCatchesUp(t *testing.T) {
 func TestTombstoneOfAnotherHistoryDoesNotBlockItsSuccessor(t *testing.T) {
 	c := newCluster(t, clusterOptions{})
 	n := c.nodes[0]
-	copies := c.fork(func() { c.changeMember(Remove, n) })
+	copies := c.fork(func() { c.changeMember(reconfig.Remove, n) })
 	for range 2 {
-		c.changeMember(Demote, n)
-		c.changeMember(Promote, n)
+		c.changeMember(reconfig.Demote, n)
+		c.changeMember(reconfig.Promote, n)
 	}
 	n.restartOn(copies[0])
 	c.RunFor(time.Second)
-	c.changeMember(Remove, n)
+	c.changeMember(reconfig.Remove, n)
 	c.addVoter(n)
 	c.waitForConvergence()
 }

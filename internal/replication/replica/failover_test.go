@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/jorvik-market/jorvik/internal/network/transport"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
@@ -203,7 +204,7 @@ func TestVoteRequestWaitsForDurableTerm(t *testing.T) {
 	})
 	c.nodes[1].StallDisk(500 * time.Millisecond)
 	c.nodes[2].StallDisk(500 * time.Millisecond)
-	c.nodes[0].host.ApplyChange(Change{Kind: TransferLeadership, ShardID: firstShard, Epoch: 1, NodeID: c.nodes[1].id}, ignoreResult)
+	c.nodes[0].host.ApplyChange(reconfig.Change{Kind: reconfig.TransferLeadership, ShardID: firstShard, Epoch: 1, NodeID: c.nodes[1].id}, ignoreResult)
 	c.RunFor(400 * time.Millisecond)
 	require.NotZero(t, counts[raftpb.MsgTimeoutNow])
 	require.Greater(t, c.nodes[1].getStatus(firstShard).Term, c.nodes[0].getStatus(firstShard).Term)
@@ -244,7 +245,7 @@ func TestFullDiskGivesUpLeadershipAndLosesNothing(t *testing.T) {
 
 func TestTransferAllLeadership(t *testing.T) {
 	c := newCluster(t, clusterOptions{})
-	require.NoError(t, c.tryChange(c.nodes[0], Change{Kind: Split, SplitPosition: 4, ChildID: 3}))
+	require.NoError(t, c.tryChange(c.nodes[0], reconfig.Change{Kind: reconfig.Split, SplitPosition: 4, ChildID: 3}))
 	c.writeMany(positionCount)
 	c.waitForConvergence()
 	isDone := false
@@ -252,5 +253,5 @@ func TestTransferAllLeadership(t *testing.T) {
 	c.waitUntil("the transfers", func() bool { return isDone })
 	lower, upper := c.waitForLeader(0).node, c.waitForLeader(4).node
 	require.ElementsMatch(t, c.nodes[1:], []*testNode{lower, upper})
-	require.ErrorIs(t, c.tryChange(lower, Change{Kind: TransferLeadership, NodeID: c.nodes[0].id}), ErrNotCaughtUp)
+	require.ErrorIs(t, c.tryChange(lower, reconfig.Change{Kind: reconfig.TransferLeadership, NodeID: c.nodes[0].id}), ErrNotCaughtUp)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
@@ -17,9 +18,9 @@ func stopAfterReplacingVoters(t *testing.T) (c *cluster, former *testNode) {
 	c.RunFor(time.Second)
 	former = c.nodes[1]
 	c.nodes[2].Kill()
-	c.changeMember(Demote, c.nodes[2])
+	c.changeMember(reconfig.Demote, c.nodes[2])
 	c.moveReplica(c.nodes[2], c.nodes[3])
-	c.changeMember(Remove, former)
+	c.changeMember(reconfig.Remove, former)
 	c.RunFor(time.Second)
 	former.Kill()
 	c.restartTogether(c.nodes[0], c.nodes[3])

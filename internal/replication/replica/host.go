@@ -14,6 +14,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/network/transport"
 	"github.com/jorvik-market/jorvik/internal/replication/codec"
 	"github.com/jorvik-market/jorvik/internal/replication/peer"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 	"github.com/jorvik-market/jorvik/internal/replication/registry"
 	"github.com/jorvik-market/jorvik/internal/replication/snapshot"
@@ -122,7 +123,7 @@ func (h *Host) Bootstrap(descriptor keyspace.Descriptor, done func(error)) {
 
 // ApplyChange runs change on the shard's leader, which must be on this node.
 // done receives the descriptor that this replica has applied, also with an error.
-func (h *Host) ApplyChange(change Change, done func(keyspace.Descriptor, error)) {
+func (h *Host) ApplyChange(change reconfig.Change, done func(keyspace.Descriptor, error)) {
 	if !h.postToReplica(change.ShardID, func(r *replica) { r.beginChange(change, done) }) {
 		h.runCallback(func() { done(keyspace.Descriptor{}, ErrNotLeader) })
 	}

@@ -5,18 +5,20 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 )
 
 // startCopyBesideLaggingNode runs node 0 on a copy in which change was applied to node 1, and node 2 on its own disk, which has
 // been down since the copy. Node 1 is down, and has committed with node 0 meanwhile. It returns the own disk of node 0.
-func (c *cluster) startCopyBesideLaggingNode(change ChangeKind) diskImage {
+func (c *cluster) startCopyBesideLaggingNode(change reconfig.ChangeKind) diskImage {
 	copies := c.runCopy(c.copyDisks(), func() { c.changeMember(change, c.nodes[1]) })
 	// Node 2 is needed for the restart only, and then returns to the disk from which the copy started.
 	lagging := c.nodes[2].copyDisk()
 	for _, n := range c.nodes {
 		n.start()
 	}
-	c.changeMember(Demote, c.nodes[2])
+	c.changeMember(reconfig.Demote, c.nodes[2])
 	c.nodes[2].restoreDisk(lagging)
 	c.writeMany(positionCount)
 	own := c.nodes[0].copyDisk()
@@ -29,7 +31,7 @@ func (c *cluster) startCopyBesideLaggingNode(change ChangeKind) diskImage {
 
 func TestLaggingVoterFormsNoQuorumWithACopy(t *testing.T) {
 	c := newCluster(t, clusterOptions{})
-	own := c.startCopyBesideLaggingNode(Demote)
+	own := c.startCopyBesideLaggingNode(reconfig.Demote)
 	c.requireNoNewValue(15 * time.Second)
 	require.ErrorContains(t, c.nodes[2].host.CheckReadiness(), string(c.nodes[1].Address()))
 	c.nodes[1].start()
@@ -58,7 +60,7 @@ func TestOldCopyOfOneOfTwoVotersWaitsForTheLearner(t *testing.T) {
 			c := newCluster(t, clusterOptions{})
 			c.writeMany(positionCount)
 			old := c.nodes[2].copyDisk()
-			c.changeMember(Demote, c.nodes[1])
+			c.changeMember(reconfig.Demote, c.nodes[1])
 			c.nodes[1].Kill()
 			c.writeMany(positionCount)
 			c.nodes[2].restartOn(old)
@@ -74,7 +76,7 @@ func TestOldCopyOfOneOfTwoVotersWaitsForTheLearner(t *testing.T) {
 func TestRunningVoterFormsNoQuorumWithACopy(t *testing.T) {
 	c := newCluster(t, clusterOptions{})
 	c.RunFor(time.Second)
-	copied := c.forkIdleCluster(func() { c.changeMember(Demote, c.nodes[1]) })
+	copied := c.forkIdleCluster(func() { c.changeMember(reconfig.Demote, c.nodes[1]) })
 	c.write(0)
 	c.nodes[0].Kill()
 	c.partition(c.nodes[1])

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/replication/snapshot"
 )
 
@@ -26,14 +27,14 @@ func TestMetadataSnapshotDoesNotWaitForOtherSnapshots(t *testing.T) {
 	}
 	c.waitUntil("the metadata leader", func() bool { return sender.getStatus(keyspace.MetaShardID).IsLeader })
 	for _, position := range []keyspace.Position{0, 2, 4, 6} {
-		c.changeMemberAt(position, TransferLeadership, sender)
-		c.changeMemberAt(position, AddLearner, receiver)
+		c.changeMemberAt(position, reconfig.TransferLeadership, sender)
+		c.changeMemberAt(position, reconfig.AddLearner, receiver)
 	}
 	c.RunFor(time.Second)
 	require.Equal(t, snapshot.MaxOutgoingCount, sender.host.snapshotLimiter.CountActive())
 
 	getInstallCount := watchPath("replica_snapshot_installed")
-	require.NoError(t, c.tryChange(sender, Change{Kind: AddLearner, ShardID: keyspace.MetaShardID, NodeID: receiver.id, Address: receiver.Address()}))
+	require.NoError(t, c.tryChange(sender, reconfig.Change{Kind: reconfig.AddLearner, ShardID: keyspace.MetaShardID, NodeID: receiver.id, Address: receiver.Address()}))
 	c.waitUntil("the metadata snapshot", func() bool { return receiver.getStatus(keyspace.MetaShardID).AppliedIndex > 0 })
 	require.EqualValues(t, 1, getInstallCount(), "another snapshot has finished first")
 }

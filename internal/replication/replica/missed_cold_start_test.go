@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
@@ -19,13 +20,13 @@ func TestWaitBesideALaggingVoterEndsWithTheOldCopy(t *testing.T) {
 				current, restored, lagging := c.nodes[0], c.nodes[1], c.nodes[2]
 				c.writeMany(positionCount)
 				if hasMissedPromotion {
-					c.changeMember(Demote, restored)
+					c.changeMember(reconfig.Demote, restored)
 					c.writeMany(positionCount)
 					c.RunFor(time.Second)
 				}
 				old := restored.copyDisk()
 				if hasMissedPromotion {
-					c.changeMember(Promote, restored)
+					c.changeMember(reconfig.Promote, restored)
 				}
 				lagging.LosePower()
 				c.RunFor(5 * time.Second)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
@@ -17,18 +18,18 @@ func TestKnownBugServerThatMissedManyTermsCannotRecoverItsOtherShards(t *testing
 	c.writeMany(positionCount)
 	c.splitShard(idlePosition, idleShard)
 	for i, n := range c.nodes[3:] {
-		c.changeMemberAt(idlePosition, AddLearner, n)
-		c.changeMemberAt(idlePosition, Promote, n)
-		c.changeMemberAt(idlePosition, Remove, c.nodes[1+i])
+		c.changeMemberAt(idlePosition, reconfig.AddLearner, n)
+		c.changeMemberAt(idlePosition, reconfig.Promote, n)
+		c.changeMemberAt(idlePosition, reconfig.Remove, c.nodes[1+i])
 	}
 	c.writeMany(positionCount)
 	c.RunFor(time.Second)
 	for _, n := range c.nodes[:3] {
 		n.Kill()
 	}
-	c.changeMemberAt(idlePosition, Remove, returning)
+	c.changeMemberAt(idlePosition, reconfig.Remove, returning)
 	for i := range maxHistoryTerms + 2 {
-		c.changeMemberAt(idlePosition, TransferLeadership, c.nodes[3+i%2])
+		c.changeMemberAt(idlePosition, reconfig.TransferLeadership, c.nodes[3+i%2])
 		c.write(idlePosition)
 	}
 	returning.start()

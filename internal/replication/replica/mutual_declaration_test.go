@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
@@ -33,7 +34,7 @@ func TestNeitherOfTwoVotersContinuesByDeclaringTheOtherLost(t *testing.T) {
 func TestEmptyServerAtTheAddressOfOneOfTwoVotersAvoidsTheAcceptedLoss(t *testing.T) {
 	c := newCluster(t, clusterOptions{})
 	voter, learner := c.nodes[1], c.nodes[2]
-	c.changeMember(Demote, learner)
+	c.changeMember(reconfig.Demote, learner)
 	c.writeMany(positionCount)
 	voter.Kill()
 	learner.Kill()

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
@@ -26,13 +27,13 @@ func TestRejoiningVotersDeposeAnObsoleteLeader(t *testing.T) {
 			t.Run(fmt.Sprintf("%s/seed=%d", name, seed), func(t *testing.T) {
 				c := newCluster(t, clusterOptions{seed: seed})
 				obsolete := c.nodes[0]
-				c.changeMember(TransferLeadership, obsolete)
+				c.changeMember(reconfig.TransferLeadership, obsolete)
 				c.write(0)
 				c.RunFor(time.Second)
 				c.partition(obsolete)
 				if testCase.proposesDemotion {
 					epoch := obsolete.getStatus(firstShard).Descriptor.Epoch
-					obsolete.host.ApplyChange(Change{Kind: Demote, ShardID: firstShard, Epoch: epoch, NodeID: c.nodes[2].id}, ignoreResult)
+					obsolete.host.ApplyChange(reconfig.Change{Kind: reconfig.Demote, ShardID: firstShard, Epoch: epoch, NodeID: c.nodes[2].id}, ignoreResult)
 					c.waitUntil("the proposal", func() bool {
 						return obsolete.host.replicas[firstShard].isSendSuppressed(c.nodes[2].getStatus(firstShard).ReplicaID)
 					})

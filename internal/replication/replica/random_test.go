@@ -16,6 +16,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
@@ -301,46 +302,46 @@ func (r *faultRun) changePlacement(isRandom bool) {
 	}
 }
 
-func (r *faultRun) planRepair(status Status) Change {
+func (r *faultRun) planRepair(status Status) reconfig.Change {
 	members := status.Descriptor.Replicas
 	for _, f := range status.Followers {
 		if f.IsLost {
-			return Change{Kind: Remove, NodeID: f.NodeID}
+			return reconfig.Change{Kind: reconfig.Remove, NodeID: f.NodeID}
 		}
 	}
 	if index := slices.IndexFunc(members, func(member keyspace.Replica) bool { return member.IsLearner }); index >= 0 {
 		if voters := status.Descriptor.ListVoters(); len(voters) >= r.voterCount && r.DrawBool(0.7) {
-			return Change{Kind: Replace, NodeID: members[index].NodeID, ReplacedNodeID: voters[r.Random().IntN(len(voters))].NodeID}
+			return reconfig.Change{Kind: reconfig.Replace, NodeID: members[index].NodeID, ReplacedNodeID: voters[r.Random().IntN(len(voters))].NodeID}
 		}
-		return Change{Kind: Promote, NodeID: members[index].NodeID}
+		return reconfig.Change{Kind: reconfig.Promote, NodeID: members[index].NodeID}
 	}
 	n := r.nodes[r.Random().IntN(len(r.nodes))]
 	switch {
 	case len(members) > r.voterCount:
-		return Change{Kind: Remove, NodeID: n.id}
+		return reconfig.Change{Kind: reconfig.Remove, NodeID: n.id}
 	case len(members) < r.voterCount:
-		return Change{Kind: AddLearner, NodeID: n.id, Address: n.Address()}
+		return reconfig.Change{Kind: reconfig.AddLearner, NodeID: n.id, Address: n.Address()}
 	default:
-		return Change{}
+		return reconfig.Change{}
 	}
 }
 
-func (r *faultRun) drawChange(descriptor keyspace.Descriptor) Change {
+func (r *faultRun) drawChange(descriptor keyspace.Descriptor) reconfig.Change {
 	n := r.nodes[r.Random().IntN(len(r.nodes))]
 	switch r.Random().IntN(8) {
 	case 0:
 		r.lastShardID++
-		return Change{Kind: Split, SplitPosition: keyspace.Position(r.Random().IntN(positionCount)), ChildID: r.lastShardID}
+		return reconfig.Change{Kind: reconfig.Split, SplitPosition: keyspace.Position(r.Random().IntN(positionCount)), ChildID: r.lastShardID}
 	case 1, 2:
-		return Change{Kind: TransferLeadership, NodeID: n.id}
+		return reconfig.Change{Kind: reconfig.TransferLeadership, NodeID: n.id}
 	case 3:
 		if len(descriptor.ListVoters()) >= 3 {
-			return Change{Kind: Demote, NodeID: n.id}
+			return reconfig.Change{Kind: reconfig.Demote, NodeID: n.id}
 		}
 	case 4, 5:
-		return Change{Kind: AddLearner, NodeID: n.id, Address: n.Address()}
+		return reconfig.Change{Kind: reconfig.AddLearner, NodeID: n.id, Address: n.Address()}
 	}
-	return Change{}
+	return reconfig.Change{}
 }
 
 func (r *faultRun) closeNodes() {

@@ -10,6 +10,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 	"github.com/jorvik-market/jorvik/internal/replication/registry"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
@@ -27,7 +28,7 @@ func (c *cluster) requireVoters(expected ...*testNode) {
 func TestOneOfTwoVotersReplacesTheLostOther(t *testing.T) {
 	for erased := range 2 {
 		c := newCluster(t, clusterOptions{})
-		c.changeMember(Demote, c.nodes[2])
+		c.changeMember(reconfig.Demote, c.nodes[2])
 		c.writeMany(positionCount)
 		c.nodes[erased].eraseDisk()
 		c.nodes[erased].start()
@@ -41,7 +42,7 @@ func TestOneOfTwoVotersReplacesTheLostOther(t *testing.T) {
 func TestOneOfTwoVotersNamesTheSilentOther(t *testing.T) {
 	c := newCluster(t, clusterOptions{})
 	survivor, silent := c.nodes[0], c.nodes[1]
-	c.changeMember(Demote, c.nodes[2])
+	c.changeMember(reconfig.Demote, c.nodes[2])
 	silent.LosePower()
 	require.False(t, c.tryWrite(0, 5*time.Second))
 	require.Equal(t, []keyspace.Address{silent.Address()}, keyspace.ListAddresses(survivor.getStatus(firstShard).AwaitedVoters))
@@ -56,7 +57,7 @@ func TestRemovalDoesNotCommitOnTheRemovedVotersCopy(t *testing.T) {
 	c.Intercept(func(message simenv.Message) bool {
 		return message.To != c.nodes[1].Address() || decodeRaftMessage(message).GetType() != raftpb.MsgApp
 	})
-	c.nodes[0].host.ApplyChange(Change{Kind: Remove, ShardID: firstShard, Epoch: 1, NodeID: c.nodes[2].id}, ignoreResult)
+	c.nodes[0].host.ApplyChange(reconfig.Change{Kind: reconfig.Remove, ShardID: firstShard, Epoch: 1, NodeID: c.nodes[2].id}, ignoreResult)
 	c.RunFor(time.Millisecond)
 	c.nodes[0].machines[firstShard].write(0, 0, func() {})
 	c.RunFor(200 * time.Millisecond)
@@ -79,10 +80,10 @@ func TestRestartedOneOfTwoVotersRebuildsTheErasedOther(t *testing.T) {
 
 func TestSurvivorCommitsPendingPromotion(t *testing.T) {
 	c := newCluster(t, clusterOptions{nodeCount: 3, voterCount: 2})
-	c.changeMember(AddLearner, c.nodes[2])
+	c.changeMember(reconfig.AddLearner, c.nodes[2])
 	c.waitForConvergence()
 	c.Intercept(func(message simenv.Message) bool { return decodeRaftMessage(message).GetType() != raftpb.MsgAppResp })
-	c.nodes[0].host.ApplyChange(Change{Kind: Promote, ShardID: firstShard, Epoch: 2, NodeID: c.nodes[2].id}, ignoreResult)
+	c.nodes[0].host.ApplyChange(reconfig.Change{Kind: reconfig.Promote, ShardID: firstShard, Epoch: 2, NodeID: c.nodes[2].id}, ignoreResult)
 	c.RunFor(10 * time.Millisecond)
 	c.nodes[0].eraseDisk()
 	c.nodes[0].start()
@@ -97,7 +98,7 @@ func TestOldDiskDoesNotReviveObsoleteMembership(t *testing.T) {
 	image := c.nodes[0].copyDisk()
 	c.addVoter(c.nodes[2])
 	c.addVoter(c.nodes[3])
-	c.changeMember(Remove, c.nodes[1])
+	c.changeMember(reconfig.Remove, c.nodes[1])
 	c.write(0)
 	c.nodes[1].eraseDisk()
 	c.nodes[1].start()
@@ -108,7 +109,7 @@ func TestOldDiskDoesNotReviveObsoleteMembership(t *testing.T) {
 	c.RunFor(5 * time.Second)
 	require.Error(t, c.nodes[0].host.CheckReadiness())
 	c.Heal()
-	c.changeMember(Promote, c.nodes[0])
+	c.changeMember(reconfig.Promote, c.nodes[0])
 	c.waitUntil("the old disk to rejoin", func() bool { return c.nodes[0].host.CheckReadiness() == nil })
 	require.Len(t, c.nodes[0].getStatus(firstShard).Descriptor.Replicas, 3)
 }
@@ -119,8 +120,8 @@ func TestNewIdentityDoesNotCompleteObsoleteMembership(t *testing.T) {
 	image := c.nodes[1].copyDisk()
 	c.partition(c.nodes[2])
 	c.addVoter(c.nodes[3])
-	c.changeMember(Remove, c.nodes[2])
-	c.changeMember(Remove, c.nodes[0])
+	c.changeMember(reconfig.Remove, c.nodes[2])
+	c.changeMember(reconfig.Remove, c.nodes[0])
 	c.nodes[0].eraseDisk()
 	c.nodes[0].start()
 	c.addVoter(c.nodes[4])
@@ -199,7 +200,7 @@ func TestOpenDeletesTheDeclarationsOfFormatVersion1(t *testing.T) {
 func TestSurvivorAwaitsADeclarationWhileDemotedLearnerIsDead(t *testing.T) {
 	c := newCluster(t, clusterOptions{})
 	c.nodes[2].Kill()
-	c.changeMember(Demote, c.nodes[2])
+	c.changeMember(reconfig.Demote, c.nodes[2])
 	c.writeMany(positionCount)
 	c.nodes[1].eraseDisk()
 	c.nodes[1].start()

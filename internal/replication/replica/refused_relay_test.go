@@ -4,13 +4,15 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 )
 
 // restartVotersBesideCutOffLearner demotes node 2 behind a partition, lets the voters change their term, and restarts them, node 0 on old.
 func (c *cluster) restartVotersBesideCutOffLearner(old diskImage, changeTerm func()) {
 	restored, current, learner := c.nodes[0], c.nodes[1], c.nodes[2]
 	c.partition(learner)
-	c.changeMember(Demote, learner)
+	c.changeMember(reconfig.Demote, learner)
 	c.RunFor(time.Second)
 	changeTerm()
 	c.writeMany(positionCount)
@@ -43,11 +45,11 @@ func TestLearnerTakesAMembershipWhoseConflictHasEnded(t *testing.T) {
 			c.RunFor(time.Second)
 			old := c.nodes[0].copyDisk()
 			c.restartTogether(c.nodes...)
-			c.changeMember(TransferLeadership, c.nodes[0])
+			c.changeMember(reconfig.TransferLeadership, c.nodes[0])
 			c.RunFor(time.Second)
 			c.restartVotersBesideCutOffLearner(old, func() {
-				c.changeMemberAt(idlePosition, Demote, c.nodes[2])
-				c.changeMember(TransferLeadership, c.nodes[1])
+				c.changeMemberAt(idlePosition, reconfig.Demote, c.nodes[2])
+				c.changeMember(reconfig.TransferLeadership, c.nodes[1])
 			})
 			c.writeMany(positionCount)
 		})
@@ -59,8 +61,8 @@ func TestLearnerThatMissedAColdStartBlocksNoOldCopy(t *testing.T) {
 	for seed := range uint64(10) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			c := newCluster(t, clusterOptions{seed: seed, nodeCount: 4})
-			c.changeMember(AddLearner, c.nodes[3])
-			c.changeMember(TransferLeadership, c.nodes[0])
+			c.changeMember(reconfig.AddLearner, c.nodes[3])
+			c.changeMember(reconfig.TransferLeadership, c.nodes[0])
 			c.RunFor(time.Second)
 			c.restartVotersBesideCutOffLearner(c.nodes[0].copyDisk(), func() { c.restartTogether(c.nodes[0], c.nodes[1], c.nodes[3]) })
 			c.writeMany(positionCount)

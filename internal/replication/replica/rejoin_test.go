@@ -11,6 +11,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
 	"github.com/jorvik-market/jorvik/internal/replication/codec"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
@@ -154,7 +155,7 @@ func (c *cluster) rebuildLostMember(n *testNode) {
 	c.waitUntil("a lost follower", func() bool { return c.findFollowerStatus(0, n).IsLost })
 	lost := c.findFollowerStatus(0, n)
 	c.waitUntil("the removal", func() bool {
-		return c.tryChange(c.waitForLeader(0).node, Change{Kind: Remove, NodeID: lost.NodeID}) == nil
+		return c.tryChange(c.waitForLeader(0).node, reconfig.Change{Kind: reconfig.Remove, NodeID: lost.NodeID}) == nil
 	})
 	c.addVoter(n)
 	c.waitForConvergence()
@@ -174,7 +175,7 @@ func TestBootstrapNeverRecreatesVoter(t *testing.T) {
 	c.waitForConvergence()
 
 	c.addVoter(c.nodes[3])
-	c.changeMember(Remove, c.nodes[1])
+	c.changeMember(reconfig.Remove, c.nodes[1])
 	c.waitUntil("the deletion", func() bool { return len(c.nodes[1].host.listReplicas()) == 0 })
 	c.nodes[1].LosePower()
 	c.nodes[1].start()
@@ -192,7 +193,7 @@ func TestOldDiskSwitchesToNewerMembership(t *testing.T) {
 	image := c.nodes[2].copyDisk()
 	for i := range 2 {
 		c.addVoter(c.nodes[3+i])
-		c.changeMember(Remove, c.nodes[i])
+		c.changeMember(reconfig.Remove, c.nodes[i])
 	}
 	c.write(0)
 	// Only a tombstone can tell the old disk of its current peers.
@@ -205,7 +206,7 @@ func TestOldDiskSwitchesToNewerMembership(t *testing.T) {
 // requireWaitForNode0 leaves an acknowledged write on voters 0 and 3 only, kills node 0 and restarts node 3 on image.
 func (c *cluster) requireWaitForNode0(image diskImage) {
 	c.t.Helper()
-	c.changeMember(Remove, c.nodes[1])
+	c.changeMember(reconfig.Remove, c.nodes[1])
 	c.waitForConvergence()
 	c.partition(c.nodes[2])
 	c.write(0)
@@ -233,7 +234,7 @@ func TestNewLearnerAndSplitChildDoNotWaitForDeadVoter(t *testing.T) {
 	c := newCluster(t, clusterOptions{nodeCount: 4})
 	c.nodes[2].Kill()
 	c.addVoter(c.nodes[3])
-	require.NoError(t, c.tryChange(c.nodes[0], Change{Kind: Split, SplitPosition: 4, ChildID: 3}))
+	require.NoError(t, c.tryChange(c.nodes[0], reconfig.Change{Kind: reconfig.Split, SplitPosition: 4, ChildID: 3}))
 	c.writeMany(positionCount)
 	c.waitForConvergence()
 }
@@ -242,7 +243,7 @@ func TestReplayedSplitChildAsks(t *testing.T) {
 	const child = 3
 	c := newCluster(t, clusterOptions{})
 	image := c.nodes[1].copyDisk()
-	require.NoError(t, c.tryChange(c.nodes[0], Change{Kind: Split, SplitPosition: 4, ChildID: child}))
+	require.NoError(t, c.tryChange(c.nodes[0], reconfig.Change{Kind: reconfig.Split, SplitPosition: 4, ChildID: child}))
 	c.waitUntil("the child on node 2", func() bool { return c.nodes[2].machines[child] != nil })
 	c.Intercept(func(message simenv.Message) bool {
 		e, _ := codec.Decode(message.Data, readEnvelope)
@@ -373,7 +374,7 @@ func TestCorruptionOfEveryReplicaDeletesNoData(t *testing.T) {
 func TestEntryOnlyAtPromotedLearnerDoesNotBlockElections(t *testing.T) {
 	c := newCluster(t, clusterOptions{nodeCount: 3, voterCount: 2})
 	leader, learner := c.nodes[0], c.nodes[2]
-	c.changeMember(AddLearner, learner)
+	c.changeMember(reconfig.AddLearner, learner)
 	c.waitForConvergence()
 	c.waitUntil("the learner to catch up", func() bool { return c.findFollowerStatus(0, learner).IsCaughtUp })
 	promotionIndex := leader.getLog().GetLastIndex() + 1
@@ -381,7 +382,7 @@ func TestEntryOnlyAtPromotedLearnerDoesNotBlockElections(t *testing.T) {
 		m := decodeRaftMessage(message)
 		return m.GetType() != raftpb.MsgAppResp && (message.To == learner.Address() || m.GetIndex() < promotionIndex)
 	})
-	leader.host.ApplyChange(Change{Kind: Promote, ShardID: firstShard, Epoch: 2, NodeID: learner.id}, ignoreResult)
+	leader.host.ApplyChange(reconfig.Change{Kind: reconfig.Promote, ShardID: firstShard, Epoch: 2, NodeID: learner.id}, ignoreResult)
 	c.RunFor(10 * time.Millisecond)
 	leader.StallDisk(20 * time.Millisecond)
 	leader.machines[firstShard].write(0, 0, func() {})
@@ -397,15 +398,15 @@ func TestEntryOnlyAtPromotedLearnerDoesNotBlockElections(t *testing.T) {
 func TestOldDiskAsksALearnerThatHasBecomeLeader(t *testing.T) {
 	c := newCluster(t, clusterOptions{nodeCount: 4})
 	erased, restored, promoted := c.nodes[0], c.nodes[1], c.nodes[2]
-	c.changeMember(Demote, promoted)
+	c.changeMember(reconfig.Demote, promoted)
 	c.write(0)
 	c.waitForConvergence()
 	image := restored.copyDisk()
-	c.changeMember(Promote, promoted)
-	c.changeMember(TransferLeadership, promoted)
+	c.changeMember(reconfig.Promote, promoted)
+	c.changeMember(reconfig.TransferLeadership, promoted)
 	c.write(0)
 	c.waitForConvergence()
-	c.changeMember(Remove, erased)
+	c.changeMember(reconfig.Remove, erased)
 	erased.eraseDisk()
 	erased.start()
 	c.addVoter(c.nodes[3])

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 )
 
 func TestReplicaRemovedOnFullDiskFreesItsSpace(t *testing.T) {
@@ -20,7 +22,7 @@ func TestReplicaRemovedOnFullDiskFreesItsSpace(t *testing.T) {
 			full.host.log.Probe(0)
 			return full.host.log.GetHealth().Err != nil
 		})
-		c.changeMember(Remove, full)
+		c.changeMember(reconfig.Remove, full)
 		c.waitUntil("the deletion of the cells", func() bool { return len(full.Disk().ListFiles(directory)) == 0 })
 
 		full.SetDiskFull(false)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/replication/codec"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
@@ -39,9 +40,9 @@ func (r *replica) proposeReplacement(c *pendingChange) error {
 }
 
 // getReplacementExit returns the only change of members that Raft allows during the applied replacement.
-func (r *replica) getReplacementExit() Change {
+func (r *replica) getReplacementExit() reconfig.Change {
 	outgoing, _ := r.appliedMembership.FindMember(r.appliedMembership.Replacement.OutgoingID)
-	return Change{Kind: Remove, ShardID: r.shard, Epoch: r.appliedMembership.Epoch, NodeID: outgoing.NodeID}
+	return reconfig.Change{Kind: reconfig.Remove, ShardID: r.shard, Epoch: r.appliedMembership.Epoch, NodeID: outgoing.NodeID}
 }
 
 // completeReplacement runs on a leader's retry timer. It needs no metadata group, because no voter can be demoted before it.

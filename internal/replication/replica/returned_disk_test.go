@@ -9,6 +9,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
@@ -21,8 +22,8 @@ func returnReplacedDisk(t *testing.T, seed uint64, beforeDamage func(*cluster)) 
 	c.RunFor(time.Second)
 	image, retained := returned.copyDisk(), c.history
 	returned.Kill()
-	c.changeMember(Demote, returned)
-	c.changeMember(Remove, returned)
+	c.changeMember(reconfig.Demote, returned)
+	c.changeMember(reconfig.Remove, returned)
 	returned.eraseDisk()
 	returned.start()
 	beforeDamage(c)

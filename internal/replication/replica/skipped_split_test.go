@@ -11,6 +11,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
 	"github.com/jorvik-market/jorvik/internal/replication/codec"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
@@ -54,23 +55,23 @@ func TestSkippedSplitIsASecondLossAfterTheFirstVotersLeave(t *testing.T) {
 				c.partition(skipping)
 				skipping.failMachine(firstShard, storage.ErrCorrupt)
 			}
-			require.NoError(t, c.tryChange(c.nodes[0], Change{Kind: Split, SplitPosition: childPosition, ChildID: child}))
+			require.NoError(t, c.tryChange(c.nodes[0], reconfig.Change{Kind: reconfig.Split, SplitPosition: childPosition, ChildID: child}))
 			c.write(childPosition)
 			if test.isRemoved {
-				c.changeMember(Remove, skipping)
+				c.changeMember(reconfig.Remove, skipping)
 				skipping.start()
 				c.addVoter(skipping)
-				c.changeMember(Remove, skipping)
+				c.changeMember(reconfig.Remove, skipping)
 				c.waitUntil("the second tombstone", func() bool { return skipping.host.registry.GetTombstone(firstShard).ID == 4 })
 				skipping.Kill()
 				skipping.start()
 				c.partition(skipping)
 			}
 			for i, added := range []*testNode{faulty, survivor} {
-				c.changeMemberAt(childPosition, AddLearner, added)
-				c.changeMemberAt(childPosition, Promote, added)
-				c.changeMemberAt(childPosition, TransferLeadership, added)
-				c.changeMemberAt(childPosition, Remove, c.nodes[i])
+				c.changeMemberAt(childPosition, reconfig.AddLearner, added)
+				c.changeMemberAt(childPosition, reconfig.Promote, added)
+				c.changeMemberAt(childPosition, reconfig.TransferLeadership, added)
+				c.changeMemberAt(childPosition, reconfig.Remove, c.nodes[i])
 			}
 			c.write(childPosition)
 			require.Nil(t, skipping.host.replicas[child])
@@ -104,10 +105,10 @@ func TestSkippedSplitWithVersion1TombstoneSurvivesOneDiskFault(t *testing.T) {
 	faulty, skipping := c.nodes[0], c.nodes[2]
 	c.blockShard(child, skipping)
 	skipping.Kill()
-	require.NoError(t, c.tryChange(faulty, Change{Kind: Split, SplitPosition: childPosition, ChildID: child}))
+	require.NoError(t, c.tryChange(faulty, reconfig.Change{Kind: reconfig.Split, SplitPosition: childPosition, ChildID: child}))
 	c.write(childPosition)
 	c.addVoter(c.nodes[3])
-	c.changeMember(Remove, skipping)
+	c.changeMember(reconfig.Remove, skipping)
 	skipping.start()
 	c.waitUntil("the tombstone", func() bool { return skipping.host.registry.GetTombstone(firstShard).ID == 3 })
 	isDurable := false
@@ -130,14 +131,14 @@ func TestOldCopyOfPromotedLearnerBesideEmptyDiskWaits(t *testing.T) {
 	const child, childPosition = keyspace.ShardID(3), keyspace.Position(4)
 	c := newCluster(t, clusterOptions{nodeCount: 4})
 	erased, lagging, restored := c.nodes[0], c.nodes[1], c.nodes[3]
-	c.changeMember(AddLearner, restored)
+	c.changeMember(reconfig.AddLearner, restored)
 	c.waitForConvergence()
 	image := restored.copyDisk()
-	require.NoError(t, c.tryChange(erased, Change{Kind: Split, SplitPosition: childPosition, ChildID: child}))
+	require.NoError(t, c.tryChange(erased, reconfig.Change{Kind: reconfig.Split, SplitPosition: childPosition, ChildID: child}))
 	c.write(childPosition)
-	c.changeMemberAt(childPosition, Promote, restored)
-	c.changeMemberAt(childPosition, Remove, c.nodes[2])
-	c.changeMember(Remove, restored)
+	c.changeMemberAt(childPosition, reconfig.Promote, restored)
+	c.changeMemberAt(childPosition, reconfig.Remove, c.nodes[2])
+	c.changeMember(reconfig.Remove, restored)
 	c.write(childPosition)
 	c.RunFor(100 * time.Millisecond)
 	lagging.Kill()
@@ -158,8 +159,8 @@ func TestOldCopyOfFirstVoterBesideEmptyDiskWaits(t *testing.T) {
 	c.write(0)
 	oldImage := restored.copyDisk()
 	c.addVoter(restored)
-	c.changeMember(Remove, c.nodes[2])
-	require.NoError(t, c.tryChange(erased, Change{Kind: Split, SplitPosition: childPosition, ChildID: child}))
+	c.changeMember(reconfig.Remove, c.nodes[2])
+	require.NoError(t, c.tryChange(erased, reconfig.Change{Kind: reconfig.Split, SplitPosition: childPosition, ChildID: child}))
 	c.write(childPosition)
 	c.waitForConvergence()
 	lagging.Kill()

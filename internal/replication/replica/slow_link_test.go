@@ -9,6 +9,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/network/health"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
 	"github.com/jorvik-market/jorvik/internal/replication/codec"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/replication/snapshot"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
@@ -30,7 +31,7 @@ func TestSnapshotCrossesASlowLinkOnce(t *testing.T) {
 			}
 			return true
 		})
-		c.changeMember(AddLearner, learner)
+		c.changeMember(reconfig.AddLearner, learner)
 		c.waitUntil("three chunks", func() bool { return len(sendCounts) >= 3 })
 		c.partition(learner)
 		c.RunFor(outage)
@@ -61,7 +62,7 @@ func TestLearnerBehindALateLinkIsPromotedUnderLoad(t *testing.T) {
 	for delay, isPromoted := range map[time.Duration]bool{300 * time.Millisecond: true, 800 * time.Millisecond: true, 2 * time.Second: true, 6 * time.Second: false} {
 		c := newCluster(t, clusterOptions{nodeCount: 4})
 		learner := c.nodes[3]
-		c.changeMember(AddLearner, learner)
+		c.changeMember(reconfig.AddLearner, learner)
 		c.waitUntil("the learner to catch up", func() bool { return c.findFollowerStatus(0, learner).IsCaughtUp })
 		c.Intercept(func(message simenv.Message) bool {
 			if message.To == learner.Address() {
@@ -71,7 +72,7 @@ func TestLearnerBehindALateLinkIsPromotedUnderLoad(t *testing.T) {
 		})
 		stopLoad := c.startLoad(10*time.Millisecond, 10)
 		c.RunFor(3*time.Second + 2*delay)
-		err := c.tryChange(c.waitForLeader(0).node, Change{Kind: Promote, NodeID: learner.id, Address: learner.Address()})
+		err := c.tryChange(c.waitForLeader(0).node, reconfig.Change{Kind: reconfig.Promote, NodeID: learner.id, Address: learner.Address()})
 		require.Equal(t, isPromoted, err == nil, "delay %v: %v", delay, err)
 		stopLoad()
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
@@ -24,10 +25,10 @@ func TestLeaderWithSlowDiskHandsOverUntilItRecovers(t *testing.T) {
 		leader := c.waitForLeader(0).node
 		require.NotSame(t, slow, leader)
 		require.True(t, c.tryWrite(0, 10*time.Millisecond))
-		require.ErrorIs(t, c.tryChange(leader, Change{Kind: TransferLeadership, NodeID: slow.id}), ErrNotCaughtUp)
+		require.ErrorIs(t, c.tryChange(leader, reconfig.Change{Kind: reconfig.TransferLeadership, NodeID: slow.id}), ErrNotCaughtUp)
 		require.ErrorContains(t, slow.host.CheckReadiness(), "disk")
 	}
-	c.changeMember(TransferLeadership, slow)
+	c.changeMember(reconfig.TransferLeadership, slow)
 }
 
 func TestLeaderStaysUnlessItsDiskIsPersistentlyTheSlowest(t *testing.T) {
@@ -98,7 +99,7 @@ func TestNodeThatReplaysItsLogIsUnreadyAndTakesNoLeadership(t *testing.T) {
 	require.Zero(t, leader.getStatus(firstShard).Followers[0].LagEntries)
 
 	require.ErrorContains(t, restarted.host.CheckReadiness(), "catching up")
-	require.ErrorIs(t, c.tryChange(leader, Change{Kind: TransferLeadership, NodeID: restarted.id}), ErrNotCaughtUp)
+	require.ErrorIs(t, c.tryChange(leader, reconfig.Change{Kind: reconfig.TransferLeadership, NodeID: restarted.id}), ErrNotCaughtUp)
 	c.waitForConvergence()
-	c.changeMember(TransferLeadership, restarted)
+	c.changeMember(reconfig.TransferLeadership, restarted)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
@@ -65,9 +66,9 @@ func TestRebuildConvergesAfterTheLogHasPassedItsSnapshot(t *testing.T) {
 			return true
 		})
 		c.SetNetworkConditions(simenv.NetworkConditions{ReorderRate: 0.1, DuplicateRate: 0.1, DropRate: 0.005 * float64(seed)})
-		c.changeMember(AddLearner, c.nodes[3])
+		c.changeMember(reconfig.AddLearner, c.nodes[3])
 		c.waitUntil("the learner to catch up", func() bool { return c.findFollowerStatus(0, c.nodes[3]).IsCaughtUp })
-		c.changeMember(Promote, c.nodes[3])
+		c.changeMember(reconfig.Promote, c.nodes[3])
 		require.Positive(t, getRoundCount())
 		require.EqualValues(t, 1, getInstallCount())
 		require.Less(t, sentBytes, paddingBytes*3/2)
@@ -82,7 +83,7 @@ func TestInterruptedTransferKeepsItsFiles(t *testing.T) {
 	stopLoad := c.startLoad(4*time.Millisecond, 2000)
 	c.RunFor(2 * time.Second)
 	getRoundCount, getAbandonedCount := watchPath("replica_snapshot_round"), watchPath("replica_snapshot_abandoned")
-	c.changeMember(AddLearner, c.nodes[3])
+	c.changeMember(reconfig.AddLearner, c.nodes[3])
 	c.waitUntil("the second round", func() bool { return getRoundCount() > 0 })
 	stopLoad()
 	c.partition(c.nodes[3])

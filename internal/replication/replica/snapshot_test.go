@@ -9,6 +9,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
@@ -56,16 +57,16 @@ func TestCheckpointAndTruncationSurvivePowerLoss(t *testing.T) {
 
 func TestSnapshotSurvivesPowerLoss(t *testing.T) {
 	crashAtEveryDiskOperation(t, 3, func(c *cluster) { c.writeMany(40) }, func(c *cluster) {
-		c.changeMember(AddLearner, c.nodes[3])
+		c.changeMember(reconfig.AddLearner, c.nodes[3])
 		c.waitUntil("the learner to catch up", func() bool {
 			learner := c.findFollowerStatus(0, c.nodes[3])
 			if learner.IsLost {
-				c.changeMember(Remove, c.nodes[3])
-				c.changeMember(AddLearner, c.nodes[3])
+				c.changeMember(reconfig.Remove, c.nodes[3])
+				c.changeMember(reconfig.AddLearner, c.nodes[3])
 			}
 			return learner.IsCaughtUp
 		})
-		c.changeMember(Promote, c.nodes[3])
+		c.changeMember(reconfig.Promote, c.nodes[3])
 		c.waitForConvergence()
 	})
 }
@@ -76,7 +77,7 @@ func TestSplitSurvivesPowerLoss(t *testing.T) {
 			c.waitUntil("the split", func() bool {
 				leader := c.waitForLeader(0)
 				if leader.keys.End == positionCount {
-					leader.node.host.ApplyChange(Change{Kind: Split, ShardID: firstShard, Epoch: 1, SplitPosition: 4, ChildID: 3}, ignoreResult)
+					leader.node.host.ApplyChange(reconfig.Change{Kind: reconfig.Split, ShardID: firstShard, Epoch: 1, SplitPosition: 4, ChildID: 3}, ignoreResult)
 				}
 				return leader.keys.End == 4
 			})
@@ -136,14 +137,14 @@ func TestStalledSnapshotDoesNotBlockTruncation(t *testing.T) {
 	c := newCluster(t, clusterOptions{nodeCount: 4, tune: useSmallLimits})
 	c.writeMany(100)
 	c.Intercept(func(message simenv.Message) bool { return getKind(message) != kindChunk })
-	c.changeMember(AddLearner, c.nodes[3])
+	c.changeMember(reconfig.AddLearner, c.nodes[3])
 	c.startLoad(5*time.Millisecond, 2000)
 	for range 15 {
 		c.RunFor(time.Second)
 		require.Less(t, c.nodes[0].getLog().Size(), int64(smallLogBudget))
 	}
 	c.Intercept(nil)
-	c.changeMember(Promote, c.nodes[3])
+	c.changeMember(reconfig.Promote, c.nodes[3])
 }
 
 func TestRestartedFollowerCatchesUpUnderLoad(t *testing.T) {

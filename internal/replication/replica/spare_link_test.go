@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
@@ -14,7 +15,7 @@ import (
 func TestForcedMembershipAvoidsASpareThatTheSurvivorCannotReach(t *testing.T) {
 	c := newCluster(t, clusterOptions{nodeCount: 4})
 	survivor, erased, demoted, spare := c.nodes[0], c.nodes[1], c.nodes[2], c.nodes[3]
-	c.changeMember(Demote, demoted)
+	c.changeMember(reconfig.Demote, demoted)
 	c.writeMany(positionCount)
 	demoted.Kill()
 	erased.eraseDisk()
@@ -28,7 +29,7 @@ func TestForcedMembershipAvoidsASpareThatTheSurvivorCannotReach(t *testing.T) {
 
 // killVotersBesideUnknownLink leaves node 0 as the first shard's survivor. Its link to node 3, with which it shares no group, is broken.
 func (c *cluster) killVotersBesideUnknownLink() {
-	c.changeMember(Demote, c.nodes[2])
+	c.changeMember(reconfig.Demote, c.nodes[2])
 	c.writeMany(positionCount)
 	c.nodes[1].Kill()
 	c.nodes[2].Kill()
@@ -39,9 +40,9 @@ func (c *cluster) killVotersBesideUnknownLink() {
 func TestForcedMembershipPrefersASpareThatTheSurvivorHears(t *testing.T) {
 	c := newCluster(t, clusterOptions{nodeCount: 5})
 	c.splitShard(4, 3)
-	c.changeMemberAt(4, AddLearner, c.nodes[4])
-	c.changeMemberAt(4, Promote, c.nodes[4])
-	c.changeMemberAt(4, Remove, c.nodes[2])
+	c.changeMemberAt(4, reconfig.AddLearner, c.nodes[4])
+	c.changeMemberAt(4, reconfig.Promote, c.nodes[4])
+	c.changeMemberAt(4, reconfig.Remove, c.nodes[2])
 	c.killVotersBesideUnknownLink()
 	c.declareWithAcceptedLoss(c.nodes[1], c.nodes[2])
 	c.writeMany(positionCount)

@@ -10,6 +10,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
 	"github.com/jorvik-market/jorvik/internal/replication/codec"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
@@ -19,7 +20,7 @@ func (c *cluster) damageTwoParentsBeforeTheSplitApplies() {
 	c.waitForConvergence()
 	leader := c.nodes[0]
 	splitIndex := leader.getLog().GetLastIndex() + 2
-	leader.host.ApplyChange(Change{Kind: Split, ShardID: firstShard, Epoch: 1, SplitPosition: lostChildPosition, ChildID: lostChild}, ignoreResult)
+	leader.host.ApplyChange(reconfig.Change{Kind: reconfig.Split, ShardID: firstShard, Epoch: 1, SplitPosition: lostChildPosition, ChildID: lostChild}, ignoreResult)
 	require.True(c.t, c.RunUntil(func() bool { return leader.host.replicas[firstShard].commitIndex == splitIndex }, waitTimeout))
 	for _, n := range c.nodes[1:] {
 		require.Nil(c.t, n.host.replicas[lostChild])
@@ -57,7 +58,7 @@ func TestVoterWhoseProcessSkippedTheSplitIsNoSecondLoss(t *testing.T) {
 	c.splitShard(lostChildPosition, lostChild)
 	c.writeMany(positionCount)
 	c.addVoter(c.nodes[3])
-	c.changeMember(Remove, skipping)
+	c.changeMember(reconfig.Remove, skipping)
 	c.blockShard(lostChild, skipping)
 	c.Heal()
 	c.waitUntil("the tombstone", func() bool { return skipping.host.registry.GetTombstone(firstShard).ID == 3 })
@@ -78,14 +79,14 @@ func TestChildThatAVoterNeverCreatedSurvivesOneDiskFault(t *testing.T) {
 			faulty, skipping := c.nodes[0], c.nodes[2]
 			image := faulty.copyDisk()
 			skipping.Kill()
-			require.NoError(t, c.tryChange(faulty, Change{Kind: Split, SplitPosition: childPosition, ChildID: child}))
+			require.NoError(t, c.tryChange(faulty, reconfig.Change{Kind: reconfig.Split, SplitPosition: childPosition, ChildID: child}))
 			c.write(childPosition)
 			c.addVoter(c.nodes[3])
-			c.changeMember(Remove, skipping)
+			c.changeMember(reconfig.Remove, skipping)
 			if isErased {
 				faulty.eraseDisk()
 			} else {
-				c.changeMember(Remove, faulty)
+				c.changeMember(reconfig.Remove, faulty)
 				faulty.restoreDisk(image)
 			}
 			require.Len(t, c.nodes[1].getStatus(child).Descriptor.ListVoters(), 3)
@@ -105,7 +106,7 @@ func TestForcedEntryDoesNotConfirmAChild(t *testing.T) {
 		e, _ := codec.Decode(message.Data, readEnvelope)
 		return message.Channel != transport.ChannelRaft || e.shard != child
 	})
-	require.NoError(t, c.tryChange(c.nodes[0], Change{Kind: Split, SplitPosition: childPosition, ChildID: child}))
+	require.NoError(t, c.tryChange(c.nodes[0], reconfig.Change{Kind: reconfig.Split, SplitPosition: childPosition, ChildID: child}))
 	c.waitUntil("the child on node 2", func() bool { return c.nodes[2].machines[child] != nil })
 	getForceCount := watchPath("recovery_membership_forced")
 	c.nodes[2].failMachine(child, storage.ErrCorrupt)
@@ -116,13 +117,13 @@ func TestForcedEntryDoesNotConfirmAChild(t *testing.T) {
 		require.True(t, c.nodes[0].host.replicas[firstShard].hasUnconfirmedChild())
 		c.nodes[0].Kill()
 		c.nodes[0].start()
-		c.changeMember(TransferLeadership, c.nodes[0])
+		c.changeMember(reconfig.TransferLeadership, c.nodes[0])
 	}
-	require.ErrorIs(t, c.tryChange(c.nodes[0], Change{Kind: Demote, NodeID: c.nodes[2].id}), ErrTimeout)
+	require.ErrorIs(t, c.tryChange(c.nodes[0], reconfig.Change{Kind: reconfig.Demote, NodeID: c.nodes[2].id}), ErrTimeout)
 
 	c.Intercept(nil)
 	c.write(childPosition)
-	c.changeMember(Demote, c.nodes[2])
+	c.changeMember(reconfig.Demote, c.nodes[2])
 }
 
 // Node 2 hears nothing of the two ancestors, as when their snapshots wait for the grandchild's first commit.
@@ -140,9 +141,9 @@ func TestGrandchildReachesAVoterThatSkippedBothSplits(t *testing.T) {
 		}
 		return message.To != c.nodes[2].Address()
 	})
-	require.NoError(t, c.tryChange(c.nodes[0], Change{Kind: Split, SplitPosition: 4, ChildID: child}))
+	require.NoError(t, c.tryChange(c.nodes[0], reconfig.Change{Kind: reconfig.Split, SplitPosition: 4, ChildID: child}))
 	c.write(grandchildPosition)
-	c.waitForLeader(grandchildPosition).node.host.ApplyChange(Change{Kind: Split, ShardID: child, Epoch: 2, SplitPosition: grandchildPosition, ChildID: grandchild}, ignoreResult)
+	c.waitForLeader(grandchildPosition).node.host.ApplyChange(reconfig.Change{Kind: reconfig.Split, ShardID: child, Epoch: 2, SplitPosition: grandchildPosition, ChildID: grandchild}, ignoreResult)
 	c.waitUntil("the grandchild on node 1", func() bool { return c.nodes[1].machines[grandchild] != nil })
 	c.nodes[1].failMachine(grandchild, storage.ErrCorrupt)
 	isGrandchildCutOff = false

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 )
 
 // A follower that passes a split entry by a snapshot or by its removal discards its copy
@@ -35,7 +36,7 @@ func loseLeaderDiskAfterSplit(t *testing.T, lagDuration time.Duration) {
 
 	// The split entry follows its checkpoint command. One follower acknowledges it and dies before it applies it.
 	splitIndex := leader.getLog().GetLastIndex() + 2
-	leader.host.ApplyChange(Change{Kind: Split, ShardID: firstShard, Epoch: 1, SplitPosition: childPosition, ChildID: child}, ignoreResult)
+	leader.host.ApplyChange(reconfig.Change{Kind: reconfig.Split, ShardID: firstShard, Epoch: 1, SplitPosition: childPosition, ChildID: child}, ignoreResult)
 	require.True(t, c.RunUntil(func() bool { return leader.host.replicas[firstShard].commitIndex == splitIndex }, waitTimeout))
 	crashing.Kill()
 	c.waitUntil("the child on the leader", func() bool { return leader.machines[child] != nil })
@@ -43,7 +44,7 @@ func loseLeaderDiskAfterSplit(t *testing.T, lagDuration time.Duration) {
 	// The parent regains its quorum, and replaces the dead follower as placement would.
 	c.Heal()
 	c.addVoter(spare)
-	c.changeMember(Remove, crashing)
+	c.changeMember(reconfig.Remove, crashing)
 	crashing.start()
 	c.waitUntil("the deletion of the removed replica", func() bool { return crashing.host.replicas[firstShard] == nil })
 

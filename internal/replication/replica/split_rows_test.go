@@ -11,6 +11,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
 	"github.com/jorvik-market/jorvik/internal/network/transport"
 	"github.com/jorvik-market/jorvik/internal/replication/codec"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
@@ -136,7 +137,7 @@ func TestSplitRowsAreDeletedWithTheLostReplica(t *testing.T) {
 	n.corruptChild(storage.ErrCorrupt)
 	c.deliverSplit(n)
 	require.True(t, n.host.registry.HasSplitRows(lostChild, 3))
-	c.changeMemberAt(lostChildPosition, Remove, n)
+	c.changeMemberAt(lostChildPosition, reconfig.Remove, n)
 	c.waitUntil("the deletion of the rows", func() bool { return !n.host.registry.HasSplitRows(lostChild, 3) })
 }
 
@@ -146,7 +147,7 @@ func TestAcceptedLossOfASplitReplacesAUsedReplicaID(t *testing.T) {
 		"corrupt store":  func(_ *cluster, n *testNode) { n.corruptChild(storage.ErrCorrupt) },
 		"unreadable log": func(_ *cluster, n *testNode) { n.corruptChild(raftlog.ErrCorrupt) },
 		"removed": func(c *cluster, n *testNode) {
-			c.changeMemberAt(lostChildPosition, Remove, n)
+			c.changeMemberAt(lostChildPosition, reconfig.Remove, n)
 			c.waitUntil("the tombstone", func() bool { return n.host.registry.GetTombstone(lostChild).ID != 0 })
 		},
 	} {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 )
 
 // truncateLog discards every applied entry of the node's replica of firstShard.
@@ -26,13 +27,13 @@ func TestOldCopyAcceptsALearnerThatRelaysATrimmedHistory(t *testing.T) {
 	}})
 	restored, repaired, learner := c.nodes[0], c.nodes[1], c.nodes[2]
 	old := restored.copyDisk()
-	c.changeMember(TransferLeadership, repaired)
+	c.changeMember(reconfig.TransferLeadership, repaired)
 	c.writeMany(positionCount)
 	c.waitForConvergence()
 	c.RunFor(time.Second)
 	repaired.truncateLog()
 	learner.Kill()
-	c.changeMember(Demote, learner)
+	c.changeMember(reconfig.Demote, learner)
 	c.writeMany(positionCount)
 	c.RunFor(100 * time.Millisecond)
 	restored.Kill()

@@ -9,6 +9,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
 	"github.com/jorvik-market/jorvik/internal/replication/codec"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
@@ -27,7 +28,7 @@ func TestSnapshotThatIsDueDuringASplitWaitsForTheChild(t *testing.T) {
 	c := newCluster(t, clusterOptions{})
 	leader, lagging := c.nodes[0].host.replicas[firstShard], c.nodes[2]
 	c.keepChildUnconfirmed(func(message simenv.Message) bool { return message.To == lagging.Address() })
-	c.nodes[0].host.ApplyChange(Change{Kind: Split, ShardID: firstShard, Epoch: 1, SplitPosition: 4, ChildID: unconfirmedChild}, ignoreResult)
+	c.nodes[0].host.ApplyChange(reconfig.Change{Kind: reconfig.Split, ShardID: firstShard, Epoch: 1, SplitPosition: 4, ChildID: unconfirmedChild}, ignoreResult)
 	require.True(t, c.RunUntil(func() bool { return leader.isSplitting }, time.Second))
 	leader.offerSnapshot(leader.findFollower(3))
 	c.RunFor(time.Second)
@@ -37,7 +38,7 @@ func TestSnapshotThatIsDueDuringASplitWaitsForTheChild(t *testing.T) {
 func TestChildOfRelease71cff9eHoldsBackItsParent(t *testing.T) {
 	c := newCluster(t, clusterOptions{})
 	c.keepChildUnconfirmed(func(simenv.Message) bool { return false })
-	require.NoError(t, c.tryChange(c.nodes[0], Change{Kind: Split, SplitPosition: 4, ChildID: unconfirmedChild}))
+	require.NoError(t, c.tryChange(c.nodes[0], reconfig.Change{Kind: reconfig.Split, SplitPosition: 4, ChildID: unconfirmedChild}))
 	c.RunFor(time.Second)
 	for _, n := range c.nodes {
 		child := n.host.replicas[unconfirmedChild]
@@ -47,7 +48,7 @@ func TestChildOfRelease71cff9eHoldsBackItsParent(t *testing.T) {
 	}
 	leader := c.waitForLeader(0).node
 	follower := leader.getStatus(firstShard).Followers[0]
-	require.ErrorIs(t, c.tryChange(leader, Change{Kind: Remove, NodeID: follower.NodeID}), ErrTimeout)
+	require.ErrorIs(t, c.tryChange(leader, reconfig.Change{Kind: reconfig.Remove, NodeID: follower.NodeID}), ErrTimeout)
 }
 
 // Every announcement of the child to the follower is lost.
@@ -66,7 +67,7 @@ func TestFollowerThatIgnoresAnnouncedChildrenLosesNothing(t *testing.T) {
 	getSnapshotCount := watchPath("replica_snapshot_installed")
 	c.waitUntil("the loss of the child's replica", func() bool { return c.findFollowerStatus(4, lagging).IsLost })
 	require.NotZero(t, getSnapshotCount())
-	for _, kind := range []ChangeKind{Remove, AddLearner, Promote} {
+	for _, kind := range []reconfig.ChangeKind{reconfig.Remove, reconfig.AddLearner, reconfig.Promote} {
 		c.changeMemberAt(4, kind, lagging)
 	}
 	c.waitForConvergence()
@@ -101,7 +102,7 @@ func TestInterruptedSplitCompletesBesideAnOldCopy(t *testing.T) {
 		c.writeMany(positionCount)
 		leader.truncateLog()
 		leader.CrashAtDiskOperation(operationCount, simenv.CrashMode{LosesPower: true}, func() {})
-		leader.host.ApplyChange(Change{Kind: Split, ShardID: firstShard, Epoch: 1, SplitPosition: 4, ChildID: unconfirmedChild}, ignoreResult)
+		leader.host.ApplyChange(reconfig.Change{Kind: reconfig.Split, ShardID: firstShard, Epoch: 1, SplitPosition: 4, ChildID: unconfirmedChild}, ignoreResult)
 		isInterrupted = c.RunUntil(func() bool { return leader.Process() == nil }, time.Second)
 		if isInterrupted {
 			restored.restartOn(old)
@@ -116,7 +117,7 @@ func TestInterruptedSplitCompletesBesideAnOldCopy(t *testing.T) {
 func TestChildWhoseLastCommitIsAMembershipChangeDoesNotBlockItsParent(t *testing.T) {
 	c := newCluster(t, clusterOptions{nodeCount: 4})
 	c.splitShard(4, unconfirmedChild)
-	c.changeMemberAt(4, AddLearner, c.nodes[3])
+	c.changeMemberAt(4, reconfig.AddLearner, c.nodes[3])
 	c.RunFor(15 * time.Second)
 	c.keepChildUnconfirmed(func(simenv.Message) bool { return false })
 	for _, n := range c.nodes {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
@@ -99,10 +100,10 @@ func TestKnownBugSurvivorWithADeletedStoreLosesItsForcedEntry(t *testing.T) {
 	faulty, restarted, skipping := c.nodes[0], c.nodes[1], c.nodes[2]
 	c.blockShard(child, skipping)
 	skipping.Kill()
-	require.NoError(t, c.tryChange(faulty, Change{Kind: Split, SplitPosition: childPosition, ChildID: child}))
+	require.NoError(t, c.tryChange(faulty, reconfig.Change{Kind: reconfig.Split, SplitPosition: childPosition, ChildID: child}))
 	c.write(childPosition)
 	c.addVoter(c.nodes[3])
-	c.changeMember(Remove, skipping)
+	c.changeMember(reconfig.Remove, skipping)
 	skipping.start()
 	c.waitUntil("the tombstone", func() bool { return skipping.host.registry.GetTombstone(firstShard).ID == 3 })
 	require.Len(t, faulty.getStatus(child).Descriptor.ListVoters(), 3)

@@ -10,6 +10,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
 	"github.com/jorvik-market/jorvik/internal/network/health"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
@@ -44,21 +45,21 @@ func TestChangesDoNotRelyOnAnUnusableNode(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, clusterOptions{nodeCount: 5})
 			leader, healthy, learner, spare := c.nodes[0], c.nodes[1], c.nodes[3], c.nodes[4]
-			c.changeMember(AddLearner, learner)
+			c.changeMember(reconfig.AddLearner, learner)
 			c.waitForConvergence()
 			for _, n := range c.nodes[2:] {
 				makeUnusable(n)
 			}
-			require.ErrorIs(t, c.tryChange(leader, Change{Kind: Promote, NodeID: learner.id}), ErrNotCaughtUp)
-			require.ErrorIs(t, c.tryChange(leader, Change{Kind: Remove, NodeID: healthy.id}), ErrNotCaughtUp)
-			require.ErrorIs(t, c.tryChange(leader, Change{Kind: AddLearner, NodeID: spare.id, Address: spare.Address()}), ErrNotCaughtUp)
+			require.ErrorIs(t, c.tryChange(leader, reconfig.Change{Kind: reconfig.Promote, NodeID: learner.id}), ErrNotCaughtUp)
+			require.ErrorIs(t, c.tryChange(leader, reconfig.Change{Kind: reconfig.Remove, NodeID: healthy.id}), ErrNotCaughtUp)
+			require.ErrorIs(t, c.tryChange(leader, reconfig.Change{Kind: reconfig.AddLearner, NodeID: spare.id, Address: spare.Address()}), ErrNotCaughtUp)
 		})
 		t.Run(name+" among four voters", func(t *testing.T) {
 			c := newCluster(t, clusterOptions{voterCount: 4})
 			c.waitForConvergence()
 			makeUnusable(c.nodes[3])
-			require.ErrorIs(t, c.tryChange(c.nodes[0], Change{Kind: Remove, NodeID: c.nodes[1].id}), ErrNotCaughtUp)
-			require.NoError(t, c.tryChange(c.nodes[0], Change{Kind: Remove, NodeID: c.nodes[3].id}))
+			require.ErrorIs(t, c.tryChange(c.nodes[0], reconfig.Change{Kind: reconfig.Remove, NodeID: c.nodes[1].id}), ErrNotCaughtUp)
+			require.NoError(t, c.tryChange(c.nodes[0], reconfig.Change{Kind: reconfig.Remove, NodeID: c.nodes[3].id}))
 		})
 	}
 }
@@ -71,7 +72,7 @@ func TestDrainOfHalfTheVotersAwaitsTheEndOfTheMove(t *testing.T) {
 	}
 	c.RunFor(2 * time.Second)
 	require.Zero(t, drainedCount)
-	c.changeMember(Remove, c.nodes[2])
+	c.changeMember(reconfig.Remove, c.nodes[2])
 	require.True(t, c.RunUntil(func() bool { return drainedCount == 2 }, time.Second))
 	c.nodes[2].Kill()
 	c.nodes[3].Kill()
@@ -100,14 +101,14 @@ func TestSnapshotWithoutSpaceIsADiskFault(t *testing.T) {
 		}})
 		learner := c.nodes[3]
 		isFull = true
-		c.changeMember(AddLearner, learner)
+		c.changeMember(reconfig.AddLearner, learner)
 		for range 20 {
 			c.RunFor(time.Second)
 			require.True(t, learner.host.HasDiskFault())
 		}
 		require.LessOrEqual(t, importCount, 12)
 		if isFull = isRemoved; isRemoved {
-			c.changeMember(Remove, learner)
+			c.changeMember(reconfig.Remove, learner)
 		}
 		c.waitUntil("the end of the disk fault", func() bool { return !learner.host.HasDiskFault() })
 		c.waitForConvergence()
@@ -124,14 +125,14 @@ func TestFailedSnapshotLeavesTheNodeUsableInOtherGroups(t *testing.T) {
 	c.splitShard(childPosition, firstShard+1)
 	c.writeMany(positionCount)
 	c.waitForConvergence()
-	c.changeMemberAt(childPosition, Remove, full)
+	c.changeMemberAt(childPosition, reconfig.Remove, full)
 	isFull = true
-	c.changeMemberAt(childPosition, AddLearner, full)
+	c.changeMemberAt(childPosition, reconfig.AddLearner, full)
 	full.waitForDiskFault()
 
-	c.changeMember(Demote, full)
+	c.changeMember(reconfig.Demote, full)
 	require.True(t, c.findFollowerStatus(0, full).IsLive)
-	c.changeMember(Promote, full)
+	c.changeMember(reconfig.Promote, full)
 	c.RunFor(time.Second)
 	c.nodes[0].Kill()
 	c.RunFor(6 * time.Second)

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 )
 
 func TestWarmingReplicaLosesTheElectionToAWarmOne(t *testing.T) {
@@ -26,7 +28,7 @@ func TestWarmingReplicaLeadsIfNoneIsWarm(t *testing.T) {
 func TestLeadershipIsTransferredOnlyAfterTheWarming(t *testing.T) {
 	c := newCluster(t, clusterOptions{seed: 1})
 	target := c.nodes[1]
-	change := Change{Kind: TransferLeadership, ShardID: firstShard, Epoch: 1, NodeID: target.id}
+	change := reconfig.Change{Kind: reconfig.TransferLeadership, ShardID: firstShard, Epoch: 1, NodeID: target.id}
 	target.isWarming = true
 	c.write(0)
 	c.RunFor(time.Second)

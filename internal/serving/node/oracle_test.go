@@ -11,7 +11,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/cluster/tso"
 	"github.com/jorvik-market/jorvik/internal/kv/txn"
-	"github.com/jorvik-market/jorvik/internal/replication/replica"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
@@ -21,7 +21,7 @@ func (c *cluster) transferMetaLeadership(target *server) {
 		if status.Meta.Leader == target.Address() {
 			return nil
 		}
-		change := replica.Change{Kind: replica.TransferLeadership, ShardID: keyspace.MetaShardID, Epoch: status.Meta.Epoch, NodeID: target.node.ID()}
+		change := reconfig.Change{Kind: reconfig.TransferLeadership, ShardID: keyspace.MetaShardID, Epoch: status.Meta.Epoch, NodeID: target.node.ID()}
 		c.findServer(status.Meta.Leader).node.Host().ApplyChange(change, func(keyspace.Descriptor, error) {})
 		return errors.New("the leadership has not moved")
 	})

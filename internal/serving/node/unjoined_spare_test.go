@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/replication/replica"
 )
 
@@ -35,7 +36,7 @@ func TestSpareThatCannotJoinStaysAVoterUntilItIsReplaced(t *testing.T) {
 			}
 			member := status.Descriptor.Replicas[1]
 			require.EqualValues(t, "server-3", member.Address)
-			change := replica.Change{Kind: replica.TransferLeadership, ShardID: status.Descriptor.ID, Epoch: status.Descriptor.Epoch, NodeID: member.NodeID}
+			change := reconfig.Change{Kind: reconfig.TransferLeadership, ShardID: status.Descriptor.ID, Epoch: status.Descriptor.Epoch, NodeID: member.NodeID}
 			c.servers[0].node.Host().ApplyChange(change, func(keyspace.Descriptor, error) {})
 		}
 		require.True(t, c.RunUntil(func() bool {
