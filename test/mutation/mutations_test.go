@@ -7,6 +7,18 @@ var mutations = []mutation{
 		{"kv/txn/attempt.go", "prewriteUnsentKeys() {", "prewriteUnsentKeys() { a.worker.config.Oracle.GetTimestamps(1, func(ts keyspace.Timestamp, _ error) { a.earlyTS = ts })"},
 		{"kv/txn/attempt_outcome.go", "a.commitTS = commitTS", "a.commitTS = commitTS; if a.earlyTS != 0 && !a.isFast() { a.commitTS = a.earlyTS }"},
 	}},
+	{"S41 a reduction shares its counter with placements", []edit{
+		{"kv/mvcc/prewrite.go", "case first != nil && (request.Kind.IsExclusiveChange() || first.kind.IsExclusiveChange()):",
+			"case first != nil && (request.Kind == kv.SetGate || first.kind == kv.SetGate):"},
+	}},
+	{"S41 a reduction's commit is not remembered", []edit{
+		{"kv/mvcc/commit.go", "else if lock.kind.IsExclusiveChange() {", "else if lock.kind == kv.SetGate {"},
+	}},
+	{"a free order ignores its account's block", []edit{{"kv/mvcc/gate.go", " && !command.ObeysGate", ""}}},
+	{"a revoked coupon is reported as redeemed", []edit{{"kv/mvcc/prewrite.go", "return kv.StatusClosed", "return kv.StatusMismatch"}}},
+	{"a ledger entry is written only under its first subject", []edit{
+		{"orders/rules/ledger.go", "range schema.ListSubjects(entry) {", "range schema.ListSubjects(entry)[:1] {"},
+	}},
 	{"S2 only the latest version counts as committed", []edit{
 		{"kv/mvcc/history.go", "found = h.earlier[i]", "if h.earlier[i].commitTS == 0 { found = h.earlier[i] }"},
 	}},

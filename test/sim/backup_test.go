@@ -168,6 +168,7 @@ func (s *backedUpSale) checkRows(t *testing.T, w *workload, snapshotTS uint64) {
 	sendUntilFinal(w, concatenatePages((*order.Service).ListItems), &jorvikv1.ListItemsRequest{SnapshotTs: snapshotTS}, ignoreAnswer)
 	sendUntilFinal(w, concatenatePages((*order.Service).ListAccounts), &jorvikv1.ListAccountsRequest{SnapshotTs: snapshotTS}, ignoreAnswer)
 	sendUntilFinal(w, concatenatePages((*order.Service).ListCoupons), &jorvikv1.ListCouponsRequest{SnapshotTs: snapshotTS}, ignoreAnswer)
+	sendUntilFinal(w, concatenatePages((*order.Service).ListLedgerEntries), &jorvikv1.ListLedgerEntriesRequest{SnapshotTs: snapshotTS}, ignoreAnswer)
 	w.waitForCalls()
 	for _, call := range w.history.Calls {
 		if !history.IsRetryable(call.Err) {

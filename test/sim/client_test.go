@@ -55,6 +55,7 @@ func sendCall[Request, Response proto.Message](w *workload, invoke method[Reques
 		}
 		g.pendingCalls = slices.Delete(g.pendingCalls, index, index+1)
 		w.history.EndCall(call.Call, response, err)
+		recordCorrectionPaths(response)
 		w.logger.Debug("answer", "call", call.Call)
 		_, isPlacement := call.Request.(*jorvikv1.PlaceOrderRequest)
 		if isPlacement && w.Now()-startTime > placementTimeout && !wasPaused && g.pauseCount == pauseCount {

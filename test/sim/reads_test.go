@@ -132,6 +132,7 @@ func (w *workload) listEverything() {
 	listUntilComplete(w, (*order.Service).ListItems, &jorvikv1.ListItemsRequest{})
 	listUntilComplete(w, (*order.Service).ListAccounts, &jorvikv1.ListAccountsRequest{})
 	listUntilComplete(w, (*order.Service).ListCoupons, &jorvikv1.ListCouponsRequest{})
+	listUntilComplete(w, (*order.Service).ListLedgerEntries, &jorvikv1.ListLedgerEntriesRequest{})
 }
 
 // listOnEveryReplica has each replica lead in turn, so that the checker sees

@@ -10,10 +10,11 @@ import (
 
 // adjustment is every call with one request ID. They all have the same contents.
 type adjustment struct {
-	id    string
-	key   entityKey
-	delta int64
-	// availability replaces key and delta for a SetAvailability.
+	id              string
+	key             entityKey
+	delta           int64
+	allowsShortfall bool
+	// availability replaces key.id and delta for a SetAvailability or a SetAccountsBlocked.
 	availability *jorvikv1.SetAvailabilityRequest
 	// orderReturn does the same for a RefundOrder or a ReleaseOrder.
 	orderReturn jorvikv1.ReturnRequest
@@ -54,6 +55,11 @@ func (c *checker) collectAdjustment(call *Call, id string, key entityKey, delta 
 	}
 }
 
+func (c *checker) collectGateChange(call *Call, kind entityKind, request *jorvikv1.SetAvailabilityRequest) {
+	c.collectAdjustment(call, request.RequestId, entityKey{kind: kind}, 0)
+	c.adjustments[request.RequestId].availability = request
+}
+
 func (c *checker) collectAdjustmentCommit(a *adjustment) {
 	if a.result == nil {
 		c.report(CompleteHistory, "adjustment %q has no final result", a.id)
@@ -67,7 +73,7 @@ func (c *checker) collectAdjustmentCommit(a *adjustment) {
 			return
 		}
 		for _, changed := range c.listAdjustedEntities(a) {
-			changed.addChange(change{timestamp: commitTS, delta: a.delta}, a.result.End)
+			changed.addChange(change{timestamp: commitTS, delta: a.delta, allowsShortfall: a.allowsShortfall}, a.result.End)
 			if a.availability != nil {
 				changed.availabilities = append(changed.availabilities, availability{a.availability, commitTS})
 			}
@@ -80,7 +86,7 @@ func (c *checker) listAdjustedEntities(a *adjustment) (entities []*entity) {
 		return []*entity{c.getEntity(a.key)}
 	}
 	for _, itemID := range a.availability.ItemIds {
-		entities = append(entities, c.getEntity(entityKey{kindItem, itemID}))
+		entities = append(entities, c.getEntity(entityKey{a.key.kind, itemID}))
 	}
 	return entities
 }
@@ -93,13 +99,16 @@ func (c *checker) checkAdjustmentRejection(a *adjustment) {
 	adjusted := c.listAdjustedEntities(a)
 	interval := c.timeline.findWindow(a.sendInstant, a.result.End)
 	lowest, _ := adjusted[0].getValueRange(interval)
+	if a.allowsShortfall {
+		lowest = adjusted[0].getLowestTotal(interval)
+	}
 	switch {
 	case !a.result.hasCode(codes.FailedPrecondition):
 	case a.availability != nil:
 		if !slices.ContainsFunc(adjusted, func(each *entity) bool { return each.couldRefuse(a.availability, interval) }) {
 			c.report(TrueRejection, "%v, but no item's window would have been empty in the snapshots %v", a.result, interval)
 		}
-	case lowest+a.delta >= 0:
+	case lowest+a.delta >= 0 || a.delta >= 0:
 		c.report(TrueRejection, "%v, but the value was at least %d in the snapshots %v", a.result, lowest, interval)
 	}
 	if a.result.hasCode(codes.NotFound) && !slices.ContainsFunc(adjusted, func(each *entity) bool { return each.knownInstant >= a.sendInstant }) {

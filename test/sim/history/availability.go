@@ -76,6 +76,12 @@ func (e *entity) couldRefuse(request *jorvikv1.SetAvailabilityRequest, interval 
 
 // checkAvailability allows a commit after closes_at, since the order may have been sent before it.
 func (c *checker) checkAvailability(o *order) {
+	if o.record == nil {
+		return
+	}
+	if state := c.getEntity(entityKey{kindAccount, o.record.ShopperId}).getAvailability(o.record.CommitTs); state.GetPaused() {
+		c.report(OnSale, "{%v} committed under the block that committed at %d", o.record, state.timestamp)
+	}
 	for _, line := range o.record.GetLines() {
 		state := c.getEntity(entityKey{kindItem, line.ItemId}).getAvailability(o.record.CommitTs)
 		if state.GetPaused() || state.isEarly(keyspace.Timestamp(o.record.CommitTs).Time()) || state.isLate(keyspace.Timestamp(state.timestamp).Time()) {

@@ -18,14 +18,14 @@ type Promise string
 const (
 	OneOutcome         Promise = "one outcome per ID"
 	NoOverselling      Promise = "no overselling, overdraft or exceeded limit"
-	SingleRedemption   Promise = "a coupon is redeemed at most once"
+	SingleRedemption   Promise = "a coupon is redeemed at most once, and never if it is revoked"
 	ConsistentSnapshot Promise = "a snapshot holds exactly the commits at or below it"
 	CompleteFeed       Promise = "a feed has every change up to its cursor, and no state goes backward"
 	HoldDeadline       Promise = "a capture or an extension precedes expires_at, and an expiry does not"
 	ReturnsWithinOrder Promise = "releases precede a capture, refunds follow it, and together they do not exceed the order"
 	RealTimeOrder      Promise = "timestamps and answers follow real time"
 	TrueRejection      Promise = "a rejection's reason was true"
-	OnSale             Promise = "an order commits only while its items are on sale"
+	OnSale             Promise = "an order commits only while its items are on sale and its account is not blocked"
 	RequestedEffect    Promise = "every effect was requested"
 	DocumentedError    Promise = "errors are the documented ones"
 	CompleteHistory    Promise = "the history ends with every result"
@@ -75,11 +75,17 @@ func (c *checker) collectCalls() {
 		switch request := call.Request.(type) {
 		case *jorvikv1.AdjustStockRequest:
 			c.collectAdjustment(call, request.RequestId, entityKey{kindItem, request.ItemId}, request.Delta)
+			c.adjustments[request.RequestId].allowsShortfall = request.AllowShortfall
 		case *jorvikv1.AdjustBalanceRequest:
 			c.collectAdjustment(call, request.RequestId, entityKey{kindAccount, request.ShopperId}, request.Delta)
 		case *jorvikv1.SetAvailabilityRequest:
-			c.collectAdjustment(call, request.RequestId, entityKey{}, 0)
-			c.adjustments[request.RequestId].availability = request
+			c.collectGateChange(call, kindItem, request)
+		case *jorvikv1.SetAccountsBlockedRequest:
+			// The model of a blocked account is that of a paused item.
+			c.collectGateChange(call, kindAccount,
+				&jorvikv1.SetAvailabilityRequest{RequestId: request.RequestId, ItemIds: request.ShopperIds, Paused: &request.Blocked})
+		case *jorvikv1.RevokeCouponsRequest:
+			c.collectRevocation(call, request)
 		case jorvikv1.ReturnRequest:
 			c.collectReturn(call, request)
 		case *jorvikv1.CreateItemsRequest, *jorvikv1.CreateAccountsRequest, *jorvikv1.CreateCouponsRequest:
@@ -112,6 +118,7 @@ func (c *checker) checkReplay() {
 	c.checkTimeline()
 	for _, each := range c.getSortedEntities() {
 		c.checkEntity(each)
+		c.checkRevocation(each)
 	}
 	for _, each := range getSortedValues(c.orders) {
 		c.checkLimits(each)
@@ -126,6 +133,8 @@ func (c *checker) checkAnswers() {
 		switch request := call.Request.(type) {
 		case *jorvikv1.WatchOrdersRequest:
 			c.checkWatch(call, request)
+		case *jorvikv1.RevokeCouponsRequest:
+			c.checkUnrevokedCoupons(call)
 		case readRequest:
 			c.checkRead(call, request)
 		default:

@@ -35,6 +35,7 @@ type entity struct {
 	initial        int64
 	changes        []change
 	availabilities []availability
+	revocation     revocation
 
 	// presentTS is an upper bound on the creation's timestamp, which the API does not report.
 	presentTS uint64
@@ -56,12 +57,15 @@ type change struct {
 	timestamp uint64
 	delta     int64
 	// orderID is empty for an adjustment.
-	orderID string
+	orderID         string
+	allowsShortfall bool
 }
 
 func (c *checker) getEntity(key entityKey) *entity {
 	if c.entities[key] == nil {
-		c.entities[key] = &entity{key: key, presentTS: math.MaxUint64, knownInstant: never}
+		c.entities[key] = &entity{
+			key: key, presentTS: math.MaxUint64, knownInstant: never, revocation: revocation{sendInstant: never, readTS: math.MaxUint64},
+		}
 	}
 	return c.entities[key]
 }
@@ -110,6 +114,13 @@ func (e *entity) getValueRange(interval window) (lowest, highest int64) {
 	return lowest, highest
 }
 
+// getLowestTotal is the first result of getValueRange without the effects of orders.
+func (e *entity) getLowestTotal(interval window) int64 {
+	adjustments := slices.DeleteFunc(slices.Clone(e.changes), func(each change) bool { return each.orderID != "" })
+	lowest, _ := (&entity{initial: e.initial, changes: adjustments}).getValueRange(interval)
+	return lowest
+}
+
 func (c *checker) collectCreation(call *Call) {
 	addCreation := func(key entityKey, initial int64, existingIDs []string) {
 		created := c.getEntity(key)
@@ -145,12 +156,20 @@ func (c *checker) checkEntity(e *entity) {
 	if e.key.kind != kindPurchased && e.knownInstant != never && !c.checkCreation(e) {
 		return
 	}
-	if lowest, _ := e.getValueRange(window{0, math.MaxUint64}); lowest < 0 {
+	for _, each := range e.changes {
+		lowest, total := e.getValues(each.timestamp)
+		if each.allowsShortfall {
+			lowest = total
+		}
+		if each.delta >= 0 || lowest >= 0 {
+			continue
+		}
 		promise := NoOverselling
 		if e.key.kind == kindCoupon {
 			promise = SingleRedemption
 		}
 		c.report(promise, "%v starts at %d and falls to %d under the commits %v", e.key, e.initial, lowest, e.changes)
+		return
 	}
 }
 

@@ -8,8 +8,10 @@ import (
 )
 
 func getCursor(request readRequest) uint64 {
-	listing, _ := request.(*jorvikv1.ListOrdersRequest)
-	return listing.GetChangedAfterTs()
+	if listing, hasCursor := request.(interface{ GetChangedAfterTs() uint64 }); hasCursor {
+		return listing.GetChangedAfterTs()
+	}
+	return 0
 }
 
 // collectWatch takes a stream as one call, whose response has all its orders and its last resolved_ts.

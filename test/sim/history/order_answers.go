@@ -140,6 +140,10 @@ func (c *checker) isRejectionTrue(o *order, placement *Call) bool {
 		return line.PerShopperLimit > 0 && purchased+line.Quantity > line.PerShopperLimit
 	case jorvikv1.RejectReason_REJECT_REASON_NOT_ON_SALE:
 		return c.getEntity(item).wasOffSale(interval)
+	case jorvikv1.RejectReason_REJECT_REASON_ACCOUNT_BLOCKED:
+		return c.getEntity(account).wasOffSale(interval)
+	case jorvikv1.RejectReason_REJECT_REASON_COUPON_REVOKED:
+		return c.getEntity(coupon).wasRevoked(o.outcomeCall)
 	case jorvikv1.RejectReason_REJECT_REASON_ITEM_NOT_FOUND:
 		return wasAbsent(item)
 	case jorvikv1.RejectReason_REJECT_REASON_COUPON_NOT_FOUND:

@@ -157,7 +157,7 @@ func (c *checker) collectPlacement(o *order) {
 	c.timeline.addIssue(o.outcomeCall, o.findPlacements()[0].Start, commitTS)
 	c.addOrderChanges(o, getContents(o.record), commitTS, -1)
 	if o.record.CouponCode != "" {
-		c.getEntity(entityKey{kindCoupon, o.record.CouponCode}).addChange(change{commitTS, -1, o.id}, o.outcomeCall.End)
+		c.getEntity(entityKey{kindCoupon, o.record.CouponCode}).addChange(change{timestamp: commitTS, delta: -1, orderID: o.id}, o.outcomeCall.End)
 	}
 }
 
@@ -189,7 +189,7 @@ func (c *checker) collectTransition(o *order) {
 // addOrderChanges takes (sign -1) or returns (sign +1) the stock, funds and allowance of contents.
 func (c *checker) addOrderChanges(o *order, contents *jorvikv1.PlaceOrderRequest, timestamp uint64, sign int64) {
 	addChange := func(key entityKey, delta int64) {
-		c.getEntity(key).addChange(change{timestamp, delta, o.id}, o.outcomeCall.End)
+		c.getEntity(key).addChange(change{timestamp: timestamp, delta: delta, orderID: o.id}, o.outcomeCall.End)
 	}
 	addChange(entityKey{kindAccount, contents.ShopperId}, sign*contents.Amount)
 	for _, line := range contents.Lines {

@@ -27,6 +27,8 @@ func getRows(response proto.Message) *jorvikv1.ReadSnapshotResponse {
 		return &jorvikv1.ReadSnapshotResponse{SnapshotTs: r.SnapshotTs, Holds: r.Holds}
 	case *jorvikv1.GetSaleSummaryResponse:
 		return &jorvikv1.ReadSnapshotResponse{SnapshotTs: r.SnapshotTs}
+	case *jorvikv1.ListLedgerEntriesResponse:
+		return &jorvikv1.ReadSnapshotResponse{SnapshotTs: r.SnapshotTs}
 	default:
 		return response.(*jorvikv1.ReadSnapshotResponse)
 	}
@@ -59,6 +61,10 @@ func (c *checker) collectRead(call *Call, request readRequest) {
 	}
 	for _, coupon := range rows.Coupons {
 		markPresent(entityKey{kindCoupon, coupon.CouponCode}, 1)
+		if revoked := c.getEntity(entityKey{kindCoupon, coupon.CouponCode}); coupon.Revoked {
+			revoked.markRevoked(call)
+			revoked.revocation.readTS = min(revoked.revocation.readTS, timestamp)
+		}
 	}
 	for _, record := range rows.Orders {
 		c.collectRecord(c.getOrder(record.OrderId), call, record)
@@ -76,6 +82,9 @@ func (c *checker) checkRead(call *Call, request readRequest) {
 	case call.Err != nil:
 		c.report(DocumentedError, "%v", call)
 	default:
+		if entries, isLedger := call.Response.(*jorvikv1.ListLedgerEntriesResponse); isLedger {
+			c.checkLedger(call, request.(*jorvikv1.ListLedgerEntriesRequest), entries)
+		}
 		if summary, isSummary := request.(*jorvikv1.GetSaleSummaryRequest); isSummary {
 			c.checkSummary(call, summary.SaleId)
 		}
@@ -151,14 +160,17 @@ func (c *checker) computeRows(call *Call, keys *jorvikv1.ReadSnapshotRequest) *j
 	visitEntities(kindItem, keys.ItemIds, func(e *entity, value, total int64) {
 		state := e.getAvailability(timestamp)
 		rows.Items = append(rows.Items, &jorvikv1.Item{
-			ItemId: e.key.id, Stock: value, TotalSupplied: total, OpensAt: state.GetOpensAt(), ClosesAt: state.GetClosesAt(), Paused: state.GetPaused(),
+			ItemId: e.key.id, Stock: max(value, 0), Shortfall: max(-value, 0), TotalSupplied: total,
+			OpensAt: state.GetOpensAt(), ClosesAt: state.GetClosesAt(), Paused: state.GetPaused(),
 		})
 	})
 	visitEntities(kindAccount, keys.ShopperIds, func(e *entity, value, total int64) {
-		rows.Accounts = append(rows.Accounts, &jorvikv1.Account{ShopperId: e.key.id, Balance: value, TotalFunded: total})
+		rows.Accounts = append(rows.Accounts, &jorvikv1.Account{
+			ShopperId: e.key.id, Balance: value, TotalFunded: total, Blocked: e.getAvailability(timestamp).GetPaused(),
+		})
 	})
 	visitEntities(kindCoupon, keys.CouponCodes, func(e *entity, value, _ int64) {
-		coupon := &jorvikv1.Coupon{CouponCode: e.key.id}
+		coupon := &jorvikv1.Coupon{CouponCode: e.key.id, Revoked: c.isRevokedAt(e, timestamp)}
 		if value == 0 {
 			coupon.RedeemedByOrderId = e.changes[0].orderID
 		}
@@ -186,12 +198,15 @@ func (c *checker) findRecordAt(id string, timestamp uint64) *jorvikv1.Order {
 
 // compareRows compares two responses as multisets of rows.
 func compareRows(expected, actual *jorvikv1.ReadSnapshotResponse) (missing, unexpected []proto.Message) {
+	return compareMessages(flattenRows(expected), flattenRows(actual))
+}
+
+func compareMessages(expectedRows, actualRows []proto.Message) (missing, unexpected []proto.Message) {
 	unmatchedCounts := make(map[string]int)
-	actualRows := flattenRows(actual)
 	for _, row := range actualRows {
 		unmatchedCounts[encodeRow(row)]++
 	}
-	for _, row := range flattenRows(expected) {
+	for _, row := range expectedRows {
 		encoded := encodeRow(row)
 		if unmatchedCounts[encoded]--; unmatchedCounts[encoded] < 0 {
 			missing = append(missing, row)
