@@ -175,8 +175,8 @@ func (s *sale) placeOrder(ctx context.Context, request *jorvikv1.PlaceOrderReque
 	if result.Err != nil {
 		return fmt.Errorf("order %q: %w", request.OrderId, result.Err)
 	}
-	if result.RejectReason != expectedReason {
-		return fmt.Errorf("order %q has the reject reason %v, expected %v", request.OrderId, result.RejectReason, expectedReason)
+	if result.Outcome.GetRejectReason() != expectedReason {
+		return fmt.Errorf("order %q has the reject reason %v, expected %v", request.OrderId, result.Outcome.GetRejectReason(), expectedReason)
 	}
 	return nil
 }

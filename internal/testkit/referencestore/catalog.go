@@ -54,8 +54,15 @@ func (s *Store) CreateCoupons(_ context.Context, request *jorvikv1.CreateCoupons
 // AdjustStock implements CatalogService.
 func (s *Store) AdjustStock(_ context.Context, request *jorvikv1.AdjustStockRequest) (*jorvikv1.AdjustStockResponse, error) {
 	defer s.lock()()
-	commitTS, err := s.adjust(request.RequestId, s.items.get(request.ItemId, s.clock).GetStock()+request.Delta, func() {
+	item := s.items.get(request.ItemId, s.clock)
+	reducibleUnits := item.GetStock()
+	if request.AllowShortfall {
+		reducibleUnits = item.GetTotalSupplied()
+	}
+	commitTS, err := s.adjust(request.RequestId, reducibleUnits+request.Delta, func() {
 		s.addStock(request.ItemId, request.Delta, request.Delta)
+		s.addEntry(request, jorvikv1.LedgerEntryKind_LEDGER_ENTRY_KIND_STOCK_ADJUSTMENT,
+			&jorvikv1.LedgerEntry{ItemId: request.ItemId, Delta: request.Delta, AllowShortfall: request.AllowShortfall})
 	})
 	return &jorvikv1.AdjustStockResponse{CommitTs: commitTS}, err
 }
@@ -65,6 +72,8 @@ func (s *Store) AdjustBalance(_ context.Context, request *jorvikv1.AdjustBalance
 	defer s.lock()()
 	commitTS, err := s.adjust(request.RequestId, s.accounts.get(request.ShopperId, s.clock).GetBalance()+request.Delta, func() {
 		s.addBalance(request.ShopperId, request.Delta, request.Delta)
+		s.addEntry(request, jorvikv1.LedgerEntryKind_LEDGER_ENTRY_KIND_BALANCE_ADJUSTMENT,
+			&jorvikv1.LedgerEntry{ShopperId: request.ShopperId, Delta: request.Delta})
 	})
 	return &jorvikv1.AdjustBalanceResponse{CommitTs: commitTS}, err
 }

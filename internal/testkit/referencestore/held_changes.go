@@ -41,6 +41,9 @@ func (s *Store) ReleaseOrder(_ context.Context, request *jorvikv1.ReleaseOrderRe
 			order.ReleasedAmount, order.ReleasedLines, order.ReleaseCommitTs = request.Amount, request.ReturnedLines, s.clock
 			s.moveUnits(order, 1)
 			s.orders.put(order.OrderId, s.clock, order)
+			s.addEntry(request, jorvikv1.LedgerEntryKind_LEDGER_ENTRY_KIND_RELEASE, &jorvikv1.LedgerEntry{
+				OrderId: order.OrderId, ShopperId: order.ShopperId, SaleId: order.SaleId, Amount: request.Amount, ReturnedLines: request.ReturnedLines,
+			})
 			result.commitTS = s.clock
 		}
 		s.releases[request.RequestId] = result

@@ -118,6 +118,10 @@ func (s *Store) findRejection(request *jorvikv1.PlaceOrderRequest) (reason jorvi
 	switch account, coupon := s.accounts.get(request.ShopperId, s.clock), s.coupons.get(request.CouponCode, s.clock); {
 	case account == nil:
 		reason = jorvikv1.RejectReason_REJECT_REASON_ACCOUNT_NOT_FOUND
+	case account.Blocked:
+		reason = jorvikv1.RejectReason_REJECT_REASON_ACCOUNT_BLOCKED
+	case coupon.GetRevoked():
+		reason = jorvikv1.RejectReason_REJECT_REASON_COUPON_REVOKED
 	case account.Balance < request.Amount:
 		reason = jorvikv1.RejectReason_REJECT_REASON_INSUFFICIENT_FUNDS
 	case request.CouponCode != "" && coupon == nil:

@@ -63,6 +63,7 @@ type Store struct {
 	timedOrders []*jorvikv1.Order
 	decisions   map[string]decision
 	releases    map[string]releaseResult
+	entries     []*jorvikv1.LedgerEntry
 	adjustments map[string]uint64 // The commit_ts by request ID, or 0 for a failed adjustment.
 }
 
@@ -99,10 +100,15 @@ func (s *Store) lock() (unlock func()) {
 
 func (s *Store) addStock(itemID string, stock, supplied int64) {
 	item := s.items.get(itemID, s.clock)
-	s.items.put(itemID, s.clock, &jorvikv1.Item{ItemId: itemID, Stock: item.GetStock() + stock, TotalSupplied: item.GetTotalSupplied() + supplied})
+	stock += item.GetStock() - item.GetShortfall()
+	s.items.put(itemID, s.clock, &jorvikv1.Item{
+		ItemId: itemID, Stock: max(stock, 0), Shortfall: max(-stock, 0), TotalSupplied: item.GetTotalSupplied() + supplied,
+	})
 }
 
 func (s *Store) addBalance(shopperID string, balance, funded int64) {
 	account := s.accounts.get(shopperID, s.clock)
-	s.accounts.put(shopperID, s.clock, &jorvikv1.Account{ShopperId: shopperID, Balance: account.GetBalance() + balance, TotalFunded: account.GetTotalFunded() + funded})
+	s.accounts.put(shopperID, s.clock, &jorvikv1.Account{
+		ShopperId: shopperID, Balance: account.GetBalance() + balance, TotalFunded: account.GetTotalFunded() + funded, Blocked: account.GetBlocked(),
+	})
 }

@@ -34,6 +34,7 @@ var promises = []struct {
 	{"change_feed", checkFeed},
 	{"hold_expiry", checkExpiry},
 	{"held_changes", checkHeldChanges},
+	{"corrections", checkCorrections},
 }
 
 // analysis is the input of every checker.
@@ -78,6 +79,7 @@ type Report struct {
 func Check(h *History) *Report {
 	x := newIndex(h.Calls)
 	a := &analysis{replay: newReplay(h.Catalog, x), calls: h.Calls, clock: newLogicalClock(h.Calls, x)}
+	a.addRevocations(h.Calls, a.clock)
 	report := &Report{Passed: true, Replies: map[string]int{}, Outcomes: map[string]int{}, Stalls: listStalls(h.Calls)}
 	for _, promise := range promises {
 		result := Result{Promise: promise.name}

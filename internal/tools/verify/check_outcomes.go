@@ -95,6 +95,8 @@ func isDocumented(call *Call) bool {
 		return call.Code == codes.OK || call.Code == codes.NotFound
 	case *jorvikv1.WatchOrdersRequest:
 		return call.Code == codes.OK || call.isBeforeUpgrade()
+	case *jorvikv1.RevokeCouponsRequest:
+		return call.Code == codes.OK
 	case adjustmentRequest:
 		return call.getAdjustmentTS() != 0 || call.Code == codes.FailedPrecondition
 	case *jorvikv1.CreateItemsRequest: // Always of one existing row, as are the next two.

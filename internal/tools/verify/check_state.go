@@ -10,16 +10,28 @@ import (
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 )
 
-// checkBounds checks that no stock or balance is negative at any timestamp, and that each order
-// keeps its purchase limits.
+// checkBounds checks that no balance or total is negative at any timestamp, that only an adjustment
+// with allow_shortfall takes stock below zero, and that each order keeps its purchase limits.
 func checkBounds(a *analysis, result *Result) {
+	expectNotNegative := func(key counterKey, ts uint64) {
+		value := a.counters[key].getValue(ts)
+		result.expect(value >= 0, "the commits make the %v %d at timestamp %d", key, value, ts)
+	}
 	for key, values := range a.counters {
 		for _, p := range values {
-			result.expect(p.value >= 0, "the commits make the %v %d at timestamp %d", key, p.value, p.ts)
+			if key.kind != counterStock {
+				expectNotNegative(key, p.ts)
+			}
+		}
+	}
+	for _, adjustment := range a.adjustments {
+		if delta, bounded := adjustment.getBoundedChange(); delta < 0 && adjustment.getCommitTS() != 0 {
+			expectNotNegative(bounded, adjustment.getCommitTS())
 		}
 	}
 	for _, order := range a.orders {
 		for _, line := range order.record.GetLines() {
+			expectNotNegative(counterKey{kind: counterStock, id: line.ItemId}, order.record.CommitTs)
 			if line.PerShopperLimit > 0 {
 				key := newPurchaseKey(order.record.ShopperId, order.record.SaleId, line.ItemId)
 				units := a.counters[key].getValue(order.record.CommitTs)
@@ -59,6 +71,8 @@ func checkSnapshots(a *analysis, result *Result) {
 			if expected := a.computeSummary(call.Request.(*jorvikv1.GetSaleSummaryRequest).SaleId, response.SnapshotTs); !proto.Equal(response, expected) {
 				differences = append(differences, fmt.Sprintf("actual {%v}, expected {%v}", response, expected))
 			}
+		case *jorvikv1.ListLedgerEntriesResponse:
+			a.compareEntries(&differences, call.Request.(*jorvikv1.ListLedgerEntriesRequest), response)
 		case *jorvikv1.ListItemsResponse:
 			compareRows(&differences, response.Items, slices.Collect(maps.Keys(a.catalog.Stock)), response.SnapshotTs, a.getItem, (*jorvikv1.Item).GetItemId)
 		default:

@@ -41,7 +41,7 @@ func TestCheckAcceptsReferenceStoreThatDropsReplies(t *testing.T) {
 	require.NoError(t, report.WriteText(&text))
 	t.Log("\n" + text.String())
 	assert.True(t, report.Passed)
-	for _, outcome := range []string{"committed", "aborted", "sold_out", "coupon_redeemed", "insufficient_funds", "limit_exceeded"} {
+	for _, outcome := range []string{"committed", "aborted", "sold_out", "coupon_redeemed", "insufficient_funds", "limit_exceeded", "coupon_revoked", "account_blocked"} {
 		assert.Positive(t, report.Outcomes[outcome], outcome)
 	}
 	require.NoError(t, recorded.WriteJSONLines(&text))
@@ -89,7 +89,7 @@ func recordScenario(t *testing.T) *scenario {
 	address, _ := referencestore.New().Serve(t)
 	r := &Recording{}
 	r.catalog = Catalog{
-		Stock: map[string]int64{"lamp": 1, "desk": 9}, Balances: map[string]int64{"alice": 30}, Coupons: map[string]bool{"one": true, "two": true},
+		Stock: map[string]int64{"lamp": 1, "desk": 9}, Balances: map[string]int64{"alice": 30}, Coupons: map[string]bool{"one": true, "two": true, "leaked": true},
 	}
 	var err error
 	r.gateways, err = gatewaypool.Dial(client.Config{Addresses: []string{address}}, 0)
@@ -146,6 +146,16 @@ func recordScenario(t *testing.T) *scenario {
 	release := &jorvikv1.ReleaseOrderRequest{RequestId: "changed", OrderId: "changed", ReturnedLines: []*jorvikv1.ReturnedLine{{ItemId: "desk", Quantity: 1}}}
 	send("release", release)
 	send("repeat release", release)
+	send("read leaked", &jorvikv1.ReadSnapshotRequest{CouponCodes: []string{"leaked"}})
+	send("revoke", &jorvikv1.RevokeCouponsRequest{CouponCodes: []string{"leaked"}})
+	send("read revoked", &jorvikv1.ReadSnapshotRequest{CouponCodes: []string{"leaked"}})
+	send("revoke redeemed", &jorvikv1.RevokeCouponsRequest{CouponCodes: []string{"one"}})
+	send("coupon revoked", newOrderRequest("i", "desk", "leaked", 0))
+	send("block", &jorvikv1.SetAccountsBlockedRequest{RequestId: "r3", ShopperIds: []string{"alice"}, Blocked: true})
+	send("account blocked", newOrderRequest("j", "desk", "", 0))
+	send("unblock", &jorvikv1.SetAccountsBlockedRequest{RequestId: "r4", ShopperIds: []string{"alice"}})
+	send("shortfall", &jorvikv1.AdjustStockRequest{RequestId: "r5", ItemId: "lamp", Delta: -2, AllowShortfall: true})
+	send("ledger", &jorvikv1.ListLedgerEntriesRequest{ShopperId: "alice"})
 	send("summary", &jorvikv1.GetSaleSummaryRequest{SaleId: "sale"})
 	send("cancel changed", &jorvikv1.CancelOrderRequest{OrderId: "changed"})
 	send("capture timed", &jorvikv1.CaptureOrderRequest{OrderId: "timed"})
@@ -235,6 +245,17 @@ func TestEachCheckerRejectsItsViolations(t *testing.T) {
 		{"real_time_order", "commit below an earlier one", func(s *scenario) { s.moveBefore("place e", "place d") }},
 		{"real_time_order", "commit at a completed snapshot", func(s *scenario) { s.getRead("read before").SnapshotTs = s.getFinalRecord("a").CommitTs }},
 		{"snapshot_reads", "wrong sum", func(s *scenario) { s.named["summary"].Response.(*jorvikv1.GetSaleSummaryResponse).Totals.HeldUnits++ }},
+		{"corrections", "order of a blocked account", func(s *scenario) { s.named["unblock"].Request.(*jorvikv1.SetAccountsBlockedRequest).Blocked = true }},
+		{"corrections", "redeemed coupon revoked", func(s *scenario) { s.named["revoke redeemed"].Response = new(jorvikv1.RevokeCouponsResponse) }},
+		{"corrections", "revoked without a request", func(s *scenario) { s.setError("revoke", codes.ResourceExhausted) }},
+		{"corrections", "existing coupon not found", func(s *scenario) {
+			s.named["revoke"].Response = &jorvikv1.RevokeCouponsResponse{NotFound: []string{"leaked"}}
+		}},
+		{"snapshot_reads", "revocation invisible", func(s *scenario) { s.getRead("read revoked").Coupons = s.getRead("read leaked").Coupons }},
+		{"snapshot_reads", "missing ledger entry", func(s *scenario) { s.named["ledger"].Response.(*jorvikv1.ListLedgerEntriesResponse).Entries = nil }},
+		{"true_rejections", "rejected before the revocation", func(s *scenario) { s.moveBefore("coupon revoked", "read leaked") }},
+		{"true_rejections", "rejected before the block", func(s *scenario) { s.moveBefore("account blocked", "read leaked") }},
+		{"no_overselling", "shortfall without permission", func(s *scenario) { s.named["shortfall"].Request.(*jorvikv1.AdjustStockRequest).AllowShortfall = false }},
 		{"held_changes", "release applied twice", func(s *scenario) { s.getFinalRecord("changed").ReleasedLines[0].Quantity++ }},
 		{"held_changes", "release with two results", func(s *scenario) { s.setError("repeat release", codes.FailedPrecondition) }},
 		{"held_changes", "extension refused in time", func(s *scenario) { s.setError("extend", codes.FailedPrecondition) }},

@@ -133,6 +133,10 @@ func checkRejections(a *analysis, result *Result) {
 				rejection := reservation.Rejection{OrderID: order.id, Line: line, FirstSend: firstSend, AnsweredAt: order.answer.End}
 				return a.getItem(line.ItemId, high) != nil && evidence.IsPossible(rejection, a.catalog.Stock[line.ItemId])
 			}
+			if outcome.RejectReason == jorvikv1.RejectReason_REJECT_REASON_COUPON_REVOKED {
+				revoked := a.getRevocation(request.CouponCode)
+				return revoked.firstSend < order.answer.End && revoked.visibleTS != math.MaxUint64
+			}
 			return a.wasReasonTrue(request, line, outcome, low, high)
 		})
 		result.expect(wasTrue, "the reason is false at timestamps %d to %d: %v", low, high, order.answer)
@@ -141,9 +145,9 @@ func checkRejections(a *analysis, result *Result) {
 		if adjustment.answer == nil || adjustment.answer.Code != codes.FailedPrecondition {
 			continue
 		}
-		key, _ := adjustment.getCounters()
+		delta, key := adjustment.getBoundedChange()
 		low, high := a.clock.getBounds(findFirstSend[adjustmentRequest](adjustment.calls), adjustment.answer.End)
-		wasTrue := a.counters[key].holdsWithin(low, high, func(value int64) bool { return value+adjustment.request.GetDelta() < 0 })
+		wasTrue := delta < 0 && a.counters[key].holdsWithin(low, high, func(value int64) bool { return value+delta < 0 })
 		result.expect(wasTrue, "the result is not below zero at timestamps %d to %d: %v", low, high, adjustment.answer)
 	}
 }
@@ -178,6 +182,8 @@ func (r *replay) wasReasonTrue(request *jorvikv1.PlaceOrderRequest, line *jorvik
 	case jorvikv1.RejectReason_REJECT_REASON_COUPON_REDEEMED:
 		redeemer := r.getCoupon(request.CouponCode, high).GetRedeemedByOrderId()
 		return redeemer != "" && redeemer != request.OrderId
+	case jorvikv1.RejectReason_REJECT_REASON_ACCOUNT_BLOCKED:
+		return r.blocks[request.ShopperId].holdsWithin(low, high, func(value int64) bool { return value != 0 })
 	case jorvikv1.RejectReason_REJECT_REASON_ITEM_NOT_FOUND:
 		return line.ItemId != "" && r.getItem(line.ItemId, high) == nil
 	case jorvikv1.RejectReason_REJECT_REASON_COUPON_NOT_FOUND:

@@ -39,9 +39,10 @@ func findFirstSend[Request any](calls []*Call) time.Duration {
 	return first
 }
 
+// adjustmentRequest is an adjustment of stock or of a balance, or a block.
 type adjustmentRequest interface {
 	GetRequestId() string
-	GetDelta() int64
+	GetReason() string
 }
 
 // adjustmentCalls has the calls with one request ID, in order of End.
@@ -59,13 +60,24 @@ func (a *adjustmentCalls) getCommitTS() uint64 {
 	return a.answer.getAdjustmentTS()
 }
 
-// getCounters returns the counter that orders also change, and the total that they do not.
-func (a *adjustmentCalls) getCounters() (available, total counterKey) {
-	if request, ok := a.request.(*jorvikv1.AdjustStockRequest); ok {
-		return counterKey{kind: counterStock, id: request.ItemId}, counterKey{kind: counterSupplied, id: request.ItemId}
+// getChange returns the delta, the counter that orders also change, and the total that they do not. A block has zeros.
+func (a *adjustmentCalls) getChange() (delta int64, available, total counterKey) {
+	switch request := a.request.(type) {
+	case *jorvikv1.AdjustStockRequest:
+		return request.Delta, counterKey{kind: counterStock, id: request.ItemId}, counterKey{kind: counterSupplied, id: request.ItemId}
+	case *jorvikv1.AdjustBalanceRequest:
+		return request.Delta, counterKey{kind: counterBalance, id: request.ShopperId}, counterKey{kind: counterFunded, id: request.ShopperId}
 	}
-	shopperID := a.request.(*jorvikv1.AdjustBalanceRequest).ShopperId
-	return counterKey{kind: counterBalance, id: shopperID}, counterKey{kind: counterFunded, id: shopperID}
+	return 0, counterKey{}, counterKey{}
+}
+
+// getBoundedChange returns the delta, and the counter that it must not make negative.
+func (a *adjustmentCalls) getBoundedChange() (delta int64, bounded counterKey) {
+	delta, available, total := a.getChange()
+	if request, _ := a.request.(*jorvikv1.AdjustStockRequest); request.GetAllowShortfall() {
+		return delta, total
+	}
+	return delta, available
 }
 
 func hasFinalResult(call *Call) bool {
@@ -84,7 +96,7 @@ func newIndex(calls []*Call) *index {
 	x := &index{ordersByID: map[string]*orderCalls{}, adjustmentsByID: map[string]*adjustmentCalls{}}
 	for _, call := range calls {
 		switch request := call.Request.(type) {
-		case *jorvikv1.GetOrderRequest: // Checked as a read.
+		case *jorvikv1.GetOrderRequest, *jorvikv1.ListLedgerEntriesRequest: // Checked as a read.
 		case interface{ GetOrderId() string }:
 			order := x.getOrder(request.GetOrderId())
 			if order.calls = append(order.calls, call); order.answer == nil && call.getOutcome() != nil {

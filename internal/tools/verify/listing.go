@@ -41,6 +41,19 @@ func listAllOrders(ctx context.Context, gateway *gatewaypool.Gateway, first *jor
 	})
 }
 
+// listAllEntries omits token_name, which a client does not know.
+func listAllEntries(ctx context.Context, gateway *gatewaypool.Gateway, first *jorvikv1.ListLedgerEntriesRequest) (*jorvikv1.ListLedgerEntriesResponse, error) {
+	request, all := proto.CloneOf(first), &jorvikv1.ListLedgerEntriesResponse{}
+	return all, readPages(&all.SnapshotTs, func(token string) (page, error) {
+		request.PageToken = token
+		response, err := gateway.ListLedgerEntries(ctx, request)
+		for _, entry := range response.GetEntries() {
+			entry.TokenName, all.Entries = "", append(all.Entries, entry)
+		}
+		return response, err
+	})
+}
+
 // listAllItems reads every partition at the snapshot of the first.
 func listAllItems(ctx context.Context, gateway *gatewaypool.Gateway, first *jorvikv1.ListItemsRequest) (*jorvikv1.ListItemsResponse, error) {
 	request, all := proto.CloneOf(first), &jorvikv1.ListItemsResponse{}

@@ -90,6 +90,11 @@ func (p *population) newCatalog() Catalog {
 
 // newOrder returns an order with a new ID. Each reason for rejection has some probability.
 func (p *population) newOrder(random *rand.Rand) *jorvikv1.PlaceOrderRequest {
+	return p.addOrder(random, func(*jorvikv1.PlaceOrderRequest) {})
+}
+
+// addOrder is newOrder, and applies change before another session can pick the order.
+func (p *population) addOrder(random *rand.Rand, change func(*jorvikv1.PlaceOrderRequest)) *jorvikv1.PlaceOrderRequest {
 	return p.orders.add(func(number int) *jorvikv1.PlaceOrderRequest {
 		order := &jorvikv1.PlaceOrderRequest{OrderId: p.formatID("order", number), Amount: random.Int64N(100)}
 		order.IsFree = order.Amount == 0
@@ -123,6 +128,7 @@ func (p *population) newOrder(random *rand.Rand) *jorvikv1.PlaceOrderRequest {
 		if p.allowsHoldTimeouts.Load() && random.IntN(5) == 0 {
 			order.HoldTimeoutMs = 1 + random.Uint32N(maxHoldTimeoutMs>>random.IntN(8))
 		}
+		change(order)
 		return order
 	})
 }
@@ -146,7 +152,9 @@ func (p *population) newAdjustment(random *rand.Rand) proto.Message {
 		delta = -1 - random.Int64N(3)
 	}
 	if random.IntN(2) == 0 {
-		return &jorvikv1.AdjustStockRequest{RequestId: requestID, ItemId: p.formatID("item", random.IntN(scarceItemCount)), Delta: delta}
+		return &jorvikv1.AdjustStockRequest{
+			RequestId: requestID, ItemId: p.formatID("item", random.IntN(scarceItemCount)), Delta: delta, AllowShortfall: random.IntN(2) == 0,
+		}
 	}
 	return &jorvikv1.AdjustBalanceRequest{RequestId: requestID, ShopperId: p.formatID("shopper", random.IntN(underfundedCount)), Delta: 20 * delta}
 }

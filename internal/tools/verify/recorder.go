@@ -147,6 +147,12 @@ func invokeMethod(ctx context.Context, gateway *gatewaypool.Gateway, request pro
 		return gateway.AdjustStock(ctx, request)
 	case *jorvikv1.AdjustBalanceRequest:
 		return gateway.AdjustBalance(ctx, request)
+	case *jorvikv1.SetAccountsBlockedRequest:
+		return gateway.SetAccountsBlocked(ctx, request)
+	case *jorvikv1.RevokeCouponsRequest:
+		return gateway.RevokeCoupons(ctx, request)
+	case *jorvikv1.ListLedgerEntriesRequest:
+		return listAllEntries(ctx, gateway, request)
 	case *jorvikv1.CreateItemsRequest:
 		return gateway.CreateItems(ctx, request)
 	case *jorvikv1.CreateAccountsRequest:

@@ -187,6 +187,9 @@ func (r *Recording) Finish(ctx context.Context) (*History, error) {
 	x := newIndex(r.listCalls())
 	_, err := r.invokeAll(ctx, append(listResolutions(x), r.freshReads.listSample(finalRepeatCount)...))
 	if err == nil {
+		_, err = r.invokeAll(ctx, r.listFinalLedgerRequests())
+	}
+	if err == nil {
 		err = r.waitForExpiries(ctx, x)
 	}
 	if err == nil {

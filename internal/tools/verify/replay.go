@@ -77,12 +77,16 @@ type replay struct {
 	counters        map[counterKey]timeline
 	redeemers       map[string][]*jorvikv1.Order // By coupon code.
 	ordersByShopper map[string][]*jorvikv1.Order
+	blocks          map[string]timeline                // By shopper ID: 1 while the account is blocked.
+	revocations     map[string]revocation              // By coupon code.
+	entries         map[string][]*jorvikv1.LedgerEntry // By shopper ID or item ID.
 }
 
 func newReplay(catalog Catalog, x *index) *replay {
 	r := &replay{
 		index: x, catalog: catalog, counters: map[counterKey]timeline{},
 		redeemers: map[string][]*jorvikv1.Order{}, ordersByShopper: map[string][]*jorvikv1.Order{},
+		blocks: map[string]timeline{}, revocations: map[string]revocation{}, entries: map[string][]*jorvikv1.LedgerEntry{},
 	}
 	for itemID, stock := range catalog.Stock {
 		r.addDelta(0, stock, counterKey{kind: counterStock, id: itemID}, counterKey{kind: counterSupplied, id: itemID})
@@ -92,8 +96,7 @@ func newReplay(catalog Catalog, x *index) *replay {
 	}
 	for _, adjustment := range x.adjustments {
 		if commitTS := adjustment.getCommitTS(); commitTS != 0 {
-			available, total := adjustment.getCounters()
-			r.addDelta(commitTS, adjustment.request.GetDelta(), available, total)
+			r.addAdjustmentCommit(adjustment, commitTS)
 		}
 	}
 	for _, order := range x.orders {
@@ -113,6 +116,16 @@ func (r *replay) addDelta(ts uint64, delta int64, keys ...counterKey) {
 	}
 }
 
+func (r *replay) addAdjustmentCommit(adjustment *adjustmentCalls, commitTS uint64) {
+	r.addAdjustmentEntry(adjustment.request, commitTS)
+	if block, isBlock := adjustment.request.(*jorvikv1.SetAccountsBlockedRequest); isBlock {
+		r.addBlock(block, commitTS)
+		return
+	}
+	delta, available, total := adjustment.getChange()
+	r.addDelta(commitTS, delta, available, total)
+}
+
 func (r *replay) addOrder(record *jorvikv1.Order) {
 	r.ordersByShopper[record.ShopperId] = append(r.ordersByShopper[record.ShopperId], record)
 	if record.CouponCode != "" {
@@ -129,6 +142,7 @@ func (r *replay) addOrder(record *jorvikv1.Order) {
 	}
 	moveUnits(record.CommitTs, 1, record.Amount, (*jorvikv1.OrderLine).GetQuantity)
 	if record.ReleaseCommitTs != 0 {
+		r.addReleaseEntry(record)
 		moveUnits(record.ReleaseCommitTs, -1, record.ReleasedAmount, func(line *jorvikv1.OrderLine) int64 {
 			return jorvikv1.GetReturnedQuantity(record.ReleasedLines, line.ItemId)
 		})
@@ -161,21 +175,25 @@ func (r *replay) getItem(itemID string, ts uint64) *jorvikv1.Item {
 	if _, exists := r.catalog.Stock[itemID]; !exists {
 		return nil
 	}
-	return &jorvikv1.Item{ItemId: itemID, Stock: r.getCounter(counterStock, itemID, ts), TotalSupplied: r.getCounter(counterSupplied, itemID, ts)}
+	stock := r.getCounter(counterStock, itemID, ts)
+	return &jorvikv1.Item{ItemId: itemID, Stock: max(stock, 0), Shortfall: max(-stock, 0), TotalSupplied: r.getCounter(counterSupplied, itemID, ts)}
 }
 
 func (r *replay) getAccount(shopperID string, ts uint64) *jorvikv1.Account {
 	if _, exists := r.catalog.Balances[shopperID]; !exists {
 		return nil
 	}
-	return &jorvikv1.Account{ShopperId: shopperID, Balance: r.getCounter(counterBalance, shopperID, ts), TotalFunded: r.getCounter(counterFunded, shopperID, ts)}
+	return &jorvikv1.Account{
+		ShopperId: shopperID, Balance: r.getCounter(counterBalance, shopperID, ts), TotalFunded: r.getCounter(counterFunded, shopperID, ts),
+		Blocked: r.blocks[shopperID].getValue(ts) != 0,
+	}
 }
 
 func (r *replay) getCoupon(code string, ts uint64) *jorvikv1.Coupon {
 	if !r.catalog.Coupons[code] {
 		return nil
 	}
-	coupon := &jorvikv1.Coupon{CouponCode: code}
+	coupon := &jorvikv1.Coupon{CouponCode: code, Revoked: r.getRevocation(code).visibleTS <= ts}
 	for _, record := range r.redeemers[code] {
 		if record.CommitTs <= ts {
 			coupon.RedeemedByOrderId = record.OrderId

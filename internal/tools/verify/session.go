@@ -34,7 +34,9 @@ var behaviors = []struct {
 	weight int
 	run    func(*session)
 }{
-	{178, (*session).placeWithRetries},
+	{158, (*session).placeWithRetries},
+	{15, (*session).revokeCoupon},
+	{5, (*session).blockAccount},
 	{40, (*session).changeHold},
 	{2, (*session).summarizeSale},
 	{50, (*session).placeBatch},
@@ -243,10 +245,13 @@ func (s *session) readFutureSnapshot() {
 	s.send(read)
 }
 
+// pickOrdinaryShopper returns one with few orders and ledger entries, whose listings keep the history small.
+func (s *session) pickOrdinaryShopper() string {
+	return s.formatID("shopper", underfundedCount+limitedCount+s.random.IntN(accountCount-underfundedCount-limitedCount))
+}
+
 func (s *session) listOrders() {
-	// Other accounts have few orders, which keeps the history small.
-	shopper := underfundedCount + limitedCount + s.random.IntN(accountCount-underfundedCount-limitedCount)
-	s.send(&jorvikv1.ListOrdersRequest{ShopperId: s.formatID("shopper", shopper), PageSize: 1 + s.random.Int32N(20)})
+	s.send(&jorvikv1.ListOrdersRequest{ShopperId: s.pickOrdinaryShopper(), PageSize: 1 + s.random.Int32N(20)})
 }
 
 func (s *session) summarizeSale() {
