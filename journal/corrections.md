@@ -26,7 +26,7 @@ refused, and the cancelled units sold again. An order that uses none of the thre
 
 ## Measurements
 
-MEASUREMENTS
+`bench/corrections.sh` times them beside orders for one item.
 
 A revocation is one classic transaction for each coupon, like an import. Without a sale, a million took 5.2 s and 9.5 µs of the cluster's CPU each, against 3.7 s
 and 7.2 µs for their import. The difference is a lookup in the store (17% of a server's time): a primary needs its rollback records, which are not resident. One transaction for

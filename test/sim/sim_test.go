@@ -52,6 +52,7 @@ var requiredPaths = []string{
 	"monitor_server_degraded", "monitor_request_relayed", "replica_degraded_leader_evicted",
 	"sim_feed_resolved", "watch_snapshot_renewed", "watch_pass_prefetched",
 	"capture_too_late", "expiry_found_by_load", "expiry_found_among_changes", "expiry_retried",
+	"sim_rejected_as_revoked", "sim_rejected_as_blocked", "sim_shortfall_read", "sim_ledger_entries_listed",
 	"sim_snapshot_read", "sim_snapshot_out_of_range",
 	"replica_lost", "recovery_voter_demoted", "recovery_send_suppressed", "recovery_damaged_stop", "recovery_retired_store_deleted",
 	"recovery_log_retained", "recovery_retained_log_deleted",
