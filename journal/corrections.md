@@ -40,4 +40,5 @@ the whole request would save a round, but would hold 10,000 locks while orders r
 - Tests that quote an item, an account, a coupon or the error for a redeemed one have the new fields and words.
 - The simulation's workload has four more operations, so every seed runs another history. Its checker, and `verify`, required a counter never to be
   negative. They now allow that for stock after a reduction with `allow_shortfall`, and still require it at every placement and other reduction.
+- `TestSettledReadsAreSnapshots` compared the counter with `stock`. It now compares it with `stock` less `shortfall`.
 - `verify` gives 2% of its sessions to revocations and blocks, taken from plain placements.

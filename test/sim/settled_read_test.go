@@ -30,7 +30,7 @@ func (w *workload) readSettledItem(olderCount *int) {
 			request.SnapshotTs = uint64(counter.SnapshotTS)
 			service.ReadSnapshot(request, func(response *jorvikv1.ReadSnapshotResponse, err error) {
 				if items := response.GetItems(); err == nil && counter.SnapshotTS != 0 {
-					if (len(items) == 0) != (counter.Kind == kv.RowAbsent) || len(items) > 0 && items[0].Stock != counter.Counter {
+					if (len(items) == 0) != (counter.Kind == kv.RowAbsent) || len(items) > 0 && items[0].Stock-items[0].Shortfall != counter.Counter {
 						w.failf("the settled row of %s is %+v, expected %v", itemID, counter, items)
 					}
 					if counter.SnapshotTS < result.FreshTS {
