@@ -2,9 +2,9 @@ package bitpack
 
 import "golang.org/x/sys/cpu"
 
-// hasBitInstructions asks for a recent extension too, because AMD's processors before
-// Zen 3 take hundreds of cycles for PEXT. Only tests change it.
-var hasBitInstructions = cpu.X86.HasBMI2 && cpu.X86.HasAVX2 && (cpu.X86.HasAVX512F || cpu.X86.HasAVXVNNI)
+// hasBitInstructions asks for ERMS too, because AMD's processors before Zen 3 lack it and take
+// hundreds of cycles for PEXT. Only tests change it.
+var hasBitInstructions = cpu.X86.HasBMI2 && cpu.X86.HasAVX2 && cpu.X86.HasERMS
 
 //go:noescape
 func packWindows(packed *byte, record *Record, windows []window)
