@@ -28,6 +28,8 @@ type Floors struct {
 	closed map[keyspace.Timestamp]bool
 	// closeOrder lists closed, oldest first.
 	closeOrder []keyspace.Timestamp
+	// maxClosedTS spares nearly every prewrite the lookup in closed, since its attempt is newer.
+	maxClosedTS keyspace.Timestamp
 	// wallTime is no floor. With synchronized clocks it is after the send of every pushed prewrite.
 	wallTime time.Time
 }
@@ -55,6 +57,9 @@ func (f *Floors) ObserveRead(snapshotTS, pushTS keyspace.Timestamp) {
 func (f *Floors) Push(pushTS keyspace.Timestamp) { f.commitFloor = max(f.commitFloor, pushTS) }
 
 func (f *Floors) isClosed(startTS keyspace.Timestamp) bool {
+	if startTS > f.maxClosedTS {
+		return false
+	}
 	_, isClosed := f.closed[startTS]
 	return isClosed
 }
@@ -72,6 +77,7 @@ func (f *Floors) closeAttempt(startTS keyspace.Timestamp) {
 		f.closed = map[keyspace.Timestamp]bool{}
 	}
 	f.closed[startTS], f.closeOrder = false, append(f.closeOrder, startTS)
+	f.maxClosedTS = max(f.maxClosedTS, startTS)
 	if oldest := f.closeOrder[0]; len(f.closeOrder) > maxClosedCount {
 		f.RaiseStartFloor(oldest)
 		delete(f.closed, oldest)

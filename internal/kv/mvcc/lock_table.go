@@ -12,8 +12,10 @@ type lockTable struct {
 	count   int
 }
 
+// getBucket gives a row's consecutive attempts adjacent buckets, so that a batch of a hot key reads few cache lines.
 func (t *lockTable) getBucket(row *Row, startTS keyspace.Timestamp) **Lock {
-	hash := (row.hash + uint64(startTS)) * oddMultiplier >> 32
+	const adjacentCount = 64
+	hash := (row.hash+uint64(startTS/adjacentCount))*oddMultiplier>>32 + uint64(startTS)
 	return &t.buckets[hash&uint64(len(t.buckets)-1)]
 }
 
