@@ -1,30 +1,27 @@
 package mvcc
 
 import (
-	"cmp"
 	"fmt"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/prefetch"
+	"github.com/jorvik-market/jorvik/internal/base/wire"
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
 
-// Apply applies one entry made by an Evaluator. It keeps no slice of it.
-func (s *State) Apply(entry []byte) {
+// Apply applies one entry on the leader that has made it. It keeps only the mutations of its locks.
+func (s *State) Apply(entry *Entry) {
 	s.ApplyDeferred()
-	s.finishEntry(s.applyEntry(entry))
+	for i := range entry.locks {
+		*s.locks.add(entry.locks[i].slot) = entry.locks[i].storedLock
+	}
+	s.finishEntry(s.applyEffects(wire.NewReader(entry.data)))
 	s.flushQueued()
 }
 
-// applyEntry may leave changes for flushQueued.
-func (s *State) applyEntry(entry []byte) error {
-	locks, others := splitEntry(entry)
-	for previous := (lockContext{}); locks.Len() > 0; {
-		lock, arena := s.locks.addWithArena(readDifference(&locks, &previous.slot))
-		lock.decode(&locks, &previous)
-		lock.mutation = arena.clone(lock.mutation)
-	}
-	for previous := (effectContext{}); others.Len() > 0 && locks.Err() == nil; {
+// applyEffects may leave changes for flushQueued.
+func (s *State) applyEffects(others wire.Reader) error {
+	for previous := (effectContext{}); others.Len() > 0; {
 		count := 0
 		for ; count < len(s.decoded) && others.Len() > 0; count++ {
 			s.decoded[count].decode(&others, &previous)
@@ -37,7 +34,7 @@ func (s *State) applyEntry(entry []byte) error {
 			s.applyEffect(&s.decoded[i])
 		}
 	}
-	return cmp.Or(locks.Err(), others.Err())
+	return others.Err()
 }
 
 func (s *State) finishEntry(err error) {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/jorvik-market/jorvik/internal/base/bufferpool"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
 	"github.com/jorvik-market/jorvik/internal/kv"
@@ -20,7 +19,7 @@ var ErrNotSealed = errors.New("the replica has not applied the seal")
 func (e *Evaluator) Seal(sealTS keyspace.Timestamp) {
 	if sealTS > e.sealTS {
 		e.sealTS = sealTS
-		e.effects.addTimestamp(effectSeal, sealTS)
+		e.getOpenEntry().addTimestamp(effectSeal, sealTS)
 	}
 }
 
@@ -31,13 +30,10 @@ func IsSealProposal(proposal []byte) bool {
 	if !isCurrent || len(proposal) > maxProposalSize {
 		return false
 	}
-	entry, err := unpackEntry(packed)
-	if err != nil {
-		return false
-	}
-	defer bufferpool.Put(entry)
-	locks, others := splitEntry(entry)
-	return locks.Len() == 0 && others.Len() == sealSize && others.Byte() == effectSeal
+	var unpacker entryUnpacker
+	defer unpacker.close()
+	return unpacker.open(packed) == nil && !unpacker.hasLock() && unpacker.effects.Len() == sealSize &&
+		unpacker.effects.Byte() == effectSeal
 }
 
 // getFenceTime returns the date of a fence that is written now, or zero if there is none.

@@ -57,7 +57,7 @@ func (e *Evaluator) commitLock(lock *Lock, commitTS keyspace.Timestamp, now time
 	if lock.kind == kv.SetGate {
 		e.commitGate(lock, commitTS)
 	} else {
-		e.effects.addCommit(lock, commitTS, &row.counter)
+		e.getOpenEntry().addCommit(lock, commitTS, &row.counter)
 	}
 	e.recordWrite(row)
 	e.removeLock(lock)

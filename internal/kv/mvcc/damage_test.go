@@ -133,20 +133,18 @@ func FuzzEffect(f *testing.F) {
 	seed.evaluate(commit(1, 2))
 	seed.evaluator.SetSafePoint(5)
 	seed.evaluator.CollectGarbage(5)
-	entry := seed.evaluator.effects
+	entry := seed.evaluator.TakeEntry()
 	entry.addUnlock(3)
 	entry.addCommit(&Lock{Slot: 4}, 9, &counterState{})
 	entry.addCell(ruleKey, undatedFenceVersion, []byte{cellFence})
 	f.Add(entry.data)
-	f.Add(entry.locks[1:])
+	granted := entry.locks[0]
+	f.Add(append(appendLockFields(nil, granted.slot, &granted.Attempt, new(lockContext))[1:], granted.mutation...))
 	f.Add([]byte{0})
 	f.Fuzz(func(t *testing.T, entry []byte) {
 		checkEffects(t, entry, func(reader *wire.Reader) { new(effect).decode(reader, new(effectContext)) })
 		checkEffects(t, entry, func(reader *wire.Reader) { new(storedLock).decode(reader, new(lockContext)) })
 		checkEffects(t, entry, func(reader *wire.Reader) { new(effect).decodeVersion3(reader) })
-		if locks, others := splitEntry(entry); locks.Err() == nil {
-			require.Len(t, entry, locks.Len()+others.Len()+4)
-		}
 	})
 }
 

@@ -1,9 +1,6 @@
 package mvcc
 
 import (
-	"encoding/binary"
-
-	"github.com/jorvik-market/jorvik/internal/base/bufferpool"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/wire"
 	"github.com/jorvik-market/jorvik/internal/kv"
@@ -72,56 +69,20 @@ func readDifference[T ~uint64](reader *wire.Reader, previous *T) T {
 	return *previous
 }
 
-const (
-	entryTrailerSize = 4
-	// maxLockFieldsSize bounds a logged lock without its mutation.
-	maxLockFieldsSize = 64
-)
-
-// effects builds one log entry.
-type effects struct {
-	locks        []byte
-	previousLock lockContext
-	data         []byte
-	previous     effectContext
-}
-
-func (e *effects) getSize() int { return len(e.locks) + len(e.data) }
-
-// take returns the entry, and starts another in a pooled buffer. The size of the locks ends the entry,
-// so that they need not be copied.
-func (e *effects) take() []byte {
-	entry := append(bufferpool.Grow(e.locks, len(e.data)+entryTrailerSize), e.data...)
-	entry = binary.LittleEndian.AppendUint32(entry, uint32(len(e.locks)))
-	*e = effects{locks: bufferpool.Get(len(entry))[:0], data: e.data[:0]}
-	return entry
-}
-
-// splitEntry returns the two lists of an entry.
-func splitEntry(entry []byte) (locks, others wire.Reader) {
-	if end := len(entry) - entryTrailerSize; end >= 0 {
-		if locksSize := int(binary.LittleEndian.Uint32(entry[end:])); locksSize <= end {
-			return wire.NewReader(entry[:locksSize]), wire.NewReader(entry[locksSize:end])
-		}
-	}
-	locks.Fail()
-	return locks, others
-}
-
-func (e *effects) addLock(slot kv.LockSlot, attempt *kv.Attempt, mutation kv.EncodedMutation) {
-	data := bufferpool.Grow(e.locks, maxLockFieldsSize+len(mutation))
-	data = append(appendDifference(data, slot, &e.previousLock.slot), 0)
+// appendLockFields appends a logged lock without its mutation.
+func appendLockFields(data []byte, slot kv.LockSlot, attempt *kv.Attempt, previous *lockContext) []byte {
+	data = append(appendDifference(data, slot, &previous.slot), 0)
 	flagsOffset, flags := len(data)-1, byte(0)
-	data = appendDifference(data, attempt.StartTS, &e.previousLock.startTS)
+	data = appendDifference(data, attempt.StartTS, &previous.startTS)
 	switch attempt.MinCommitTS {
 	case 0:
 	case attempt.StartTS:
 		flags |= lockIsFastAtStart
 	default:
-		flags, data = flags|lockHasMinCommit, appendDifference(data, attempt.MinCommitTS, &e.previousLock.minCommitTS)
+		flags, data = flags|lockHasMinCommit, appendDifference(data, attempt.MinCommitTS, &previous.minCommitTS)
 	}
 	if attempt.BatchID != 0 {
-		flags, data = flags|lockHasBatch, appendDifference(data, attempt.BatchID, &e.previousLock.batchID)
+		flags, data = flags|lockHasBatch, appendDifference(data, attempt.BatchID, &previous.batchID)
 	}
 	if attempt.Priority != attempt.StartTS || attempt.RetryCount != 0 {
 		flags, data = flags|lockHasPriority, wire.AppendVarint(append(data, attempt.RetryCount), int64(attempt.Priority-attempt.StartTS))
@@ -133,7 +94,13 @@ func (e *effects) addLock(slot kv.LockSlot, attempt *kv.Attempt, mutation kv.Enc
 		flags, data = flags|lockHasLeadingKey, wire.AppendUvarint(data, uint64(attempt.LeadingKeyIndex))
 	}
 	data[flagsOffset] = flags
-	e.locks = append(data, mutation...)
+	return data
+}
+
+// effects builds the second list of a log entry.
+type effects struct {
+	data     []byte
+	previous effectContext
 }
 
 func (e *effects) addUnlock(slot kv.LockSlot) {
@@ -221,6 +188,11 @@ func (e *effect) decodeWithoutLock(reader *wire.Reader) {
 
 // decode reads the fields of a lock that follow its slot.
 func (l *storedLock) decode(reader *wire.Reader, previous *lockContext) {
+	l.decodeAttempt(reader, previous)
+	l.mutation = kv.ReadMutation(reader)
+}
+
+func (l *storedLock) decodeAttempt(reader *wire.Reader, previous *lockContext) {
 	flags, startTS := reader.Byte(), readDifference(reader, &previous.startTS)
 	l.Attempt = kv.Attempt{StartTS: startTS, Priority: startTS}
 	if flags&lockIsFastAtStart != 0 {
@@ -240,5 +212,4 @@ func (l *storedLock) decode(reader *wire.Reader, previous *lockContext) {
 	if flags&lockHasLeadingKey != 0 {
 		l.LeadingKeyIndex = uint16(reader.Uvarint())
 	}
-	l.mutation = kv.ReadMutation(reader)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/base/bufferpool"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/prefetch"
 	"github.com/jorvik-market/jorvik/internal/base/wire"
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
@@ -25,46 +26,56 @@ const (
 	columnCount
 )
 
-// A packed lock starts with its form, the size of its fields, the tables of its key and its primary, and the header of
-// its mutation. The form has the hashSource of each of the two keys, and these flags.
+// A packed lock's header is the lock without its mutation, its form, the tables of its key and its primary, and
+// the header of its mutation. The form has the hashSource of each of the two keys, and these flags.
 const (
-	packedLockHeaderSize = 4 + kv.MutationHeaderSize
+	packedMutationHeaderSize = 3 + kv.MutationHeaderSize
 
 	primaryIsValue byte = 1 << (2 * hashSourceBits)
 	primaryEndsKey byte = primaryIsValue << 1
 )
 
-type entryPacker struct{ columns [columnCount][]byte }
+// entryPacker gathers the locks of one entry.
+type entryPacker struct {
+	columns  [columnCount][]byte
+	previous lockContext
+}
 
 var entryPackerPool = sync.Pool{New: func() any { return new(entryPacker) }}
 
-// appendPackedEntry appends the packed form of an entry that an Evaluator has made.
-func appendPackedEntry(buffer, entry []byte) []byte {
+// appendPackedEntry only reads entry, and may run on any goroutine.
+func appendPackedEntry(buffer []byte, entry *Entry) []byte {
 	p := entryPackerPool.Get().(*entryPacker)
 	defer entryPackerPool.Put(p)
+	p.setLocks(entry.locks)
+	return p.appendPacked(buffer, entry.data)
+}
+
+func (p *entryPacker) setLocks(locks []grantedLock) {
 	for index := range p.columns {
 		p.columns[index] = p.columns[index][:0]
 	}
-	locks, _ := splitEntry(entry)
-	locksSize := locks.Len()
-	var lock storedLock
-	for previous := (lockContext{}); locks.Len() > 0; {
-		start := locksSize - locks.Len()
-		readDifference(&locks, &previous.slot)
-		lock.decode(&locks, &previous)
-		p.addLock(entry[start:locksSize-locks.Len()-len(lock.mutation)], lock.mutation)
+	p.previous = lockContext{}
+	for index := range locks {
+		if ahead := index + prefetch.GroupSize/2; ahead < len(locks) {
+			prefetch.Bytes(locks[ahead].mutation)
+		}
+		p.addLock(locks[index].slot, &locks[index].Attempt, locks[index].mutation)
 	}
-	buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, len(entry)), len(p.columns[columnHeaders]))
-	buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, len(p.columns[columnKeys])), len(p.columns[columnValues]))
+}
+
+// appendPacked appends the packed entry that has the added locks, and then encodedEffects.
+func (p *entryPacker) appendPacked(buffer, encodedEffects []byte) []byte {
+	headers, keys, values := p.columns[columnHeaders], p.columns[columnKeys], p.columns[columnValues]
+	buffer = wire.AppendUvarint(wire.AppendUvarint(wire.AppendUvarint(buffer, len(headers)), len(keys)), len(values))
 	buffer = wire.AppendBytes(buffer, p.columns[columnRaw])
-	joined := append(append(append(p.columns[columnHeaders], p.columns[columnKeys]...), p.columns[columnValues]...), entry[locksSize:]...)
-	p.columns[columnHeaders] = joined
+	joined := append(append(append(headers, keys...), values...), encodedEffects...)
+	p.columns[columnHeaders] = joined[:len(headers)]
 	buffer = slices.Grow(buffer, s2.MaxEncodedLen(len(joined)))
 	return buffer[:len(buffer)+len(s2.Encode(buffer[len(buffer):cap(buffer)], joined))]
 }
 
-// addLock takes the bytes of a lock before its mutation, and that mutation.
-func (p *entryPacker) addLock(fields []byte, mutation kv.EncodedMutation) {
+func (p *entryPacker) addLock(slot kv.LockSlot, attempt *kv.Attempt, mutation kv.EncodedMutation) {
 	key, value, primary := mutation.GetKey(), mutation.GetValue(), mutation.GetPrimary()
 	form, primaryTable := byte(p.addHash(key)), byte(0)
 	if len(primary) > 0 {
@@ -78,8 +89,9 @@ func (p *entryPacker) addLock(fields []byte, mutation kv.EncodedMutation) {
 			p.columns[columnRaw] = append(p.columns[columnRaw], suffix...)
 		}
 	}
-	headers := append(p.columns[columnHeaders], form, byte(len(fields)), key[0], primaryTable)
-	p.columns[columnHeaders] = append(wire.AppendUint64(headers, binary.LittleEndian.Uint64(mutation)), fields...)
+	headers := appendLockFields(p.columns[columnHeaders], slot, attempt, &p.previous)
+	headers = append(headers, form, key[0], primaryTable)
+	p.columns[columnHeaders] = wire.AppendUint64(headers, binary.LittleEndian.Uint64(mutation))
 	p.columns[columnKeys] = append(p.columns[columnKeys], key[keyspace.PrefixSize:]...)
 	p.columns[columnValues] = append(p.columns[columnValues], value...)
 }
@@ -93,62 +105,81 @@ func (p *entryPacker) addHash(key []byte) hashSource {
 	return source
 }
 
-// entryUnpacker reads the columns of a packed entry.
-type entryUnpacker struct{ columns [columnCount]wire.Reader }
+// maxJoinedSize is far above the size of an entry, and bounds what a malformed one allocates.
+const maxJoinedSize = 64 << 20
 
-// unpackEntry reverses appendPackedEntry. The result is from the bufferpool.
-func unpackEntry(packed []byte) (entry []byte, err error) {
-	var u entryUnpacker
+// entryUnpacker reads a packed entry.
+type entryUnpacker struct {
+	columns  [columnCount]wire.Reader
+	previous lockContext
+	effects  wire.Reader
+	// joined is from the bufferpool, and holds effects and the compressed columns.
+	joined []byte
+}
+
+// open must be followed by close.
+func (u *entryUnpacker) open(packed []byte) error {
 	reader := wire.NewReader(packed)
-	entrySize, sizes := reader.Uvarint(), [...]uint64{reader.Uvarint(), reader.Uvarint(), reader.Uvarint()}
+	sizes := [...]uint64{reader.Uvarint(), reader.Uvarint(), reader.Uvarint()}
 	u.columns[columnRaw] = wire.NewReader(reader.Bytes())
 	compressed := reader.Rest()
 	joinedSize, err := s2.DecodedLen(compressed)
-	// A lock at most doubles, when its primary repeats a field.
-	if err != nil || entrySize > 2*uint64(joinedSize+len(packed)) {
-		return nil, wire.ErrMalformed
+	if err != nil || joinedSize > maxJoinedSize {
+		return wire.ErrMalformed
 	}
-	joined := bufferpool.Get(joinedSize)
-	defer bufferpool.Put(joined)
-	if _, err := s2.Decode(joined, compressed); err != nil {
-		return nil, err
+	u.joined = bufferpool.Get(joinedSize)
+	if _, err := s2.Decode(u.joined, compressed); err != nil {
+		return err
 	}
-	reader = wire.NewReader(joined)
+	u.effects = wire.NewReader(u.joined)
 	for index, size := range sizes {
-		u.columns[index] = wire.NewReader(reader.Take(size))
+		u.columns[index] = wire.NewReader(u.effects.Take(size))
 	}
-	for entry = bufferpool.Get(int(entrySize))[:0]; u.columns[columnHeaders].Len() > 0 && err == nil; {
-		entry, err = u.appendLock(entry)
-	}
-	// A truncated column shortens the entry.
-	if entry = append(entry, reader.Rest()...); err != nil || uint64(len(entry)) != entrySize {
-		return nil, wire.ErrMalformed
-	}
-	return entry, nil
+	return u.effects.Err()
 }
 
-func (u *entryUnpacker) appendLock(entry []byte) ([]byte, error) {
-	header := u.columns[columnHeaders].Take(packedLockHeaderSize)
-	if header == nil {
-		return entry, wire.ErrMalformed
-	}
-	form, mutationHeader := header[0], kv.EncodedMutation(header[packedLockHeaderSize-kv.MutationHeaderSize:])
-	keySize, valueSize, primarySize := mutationHeader.GetFieldSizes()
-	keySuffix, value := u.columns[columnKeys].Take(uint64(keySize-keyspace.PrefixSize)), u.columns[columnValues].Take(uint64(valueSize))
-	keySource, primarySource := hashSource(form)%hashSourceCount, hashSource(form>>hashSourceBits)%hashSourceCount
+func (u *entryUnpacker) close() { bufferpool.Put(u.joined) }
 
-	entry = wire.AppendUint64(append(entry, u.columns[columnHeaders].Take(uint64(header[1]))...), binary.LittleEndian.Uint64(mutationHeader))
-	entry = append(appendKey(entry, header[2], keySource, u.takeHash(keySource), keySuffix), value...)
-	if primarySize == 0 {
-		return entry, nil
+func (u *entryUnpacker) hasLock() bool { return u.columns[columnHeaders].Len() > 0 }
+
+// readSlot returns the slot of the next lock. readLock must follow.
+func (u *entryUnpacker) readSlot() kv.LockSlot {
+	return readDifference(&u.columns[columnHeaders], &u.previous.slot)
+}
+
+// readLock sets lock, and builds its mutation in arena.
+func (u *entryUnpacker) readLock(lock *storedLock, arena *pageArena) error {
+	lock.decodeAttempt(&u.columns[columnHeaders], &u.previous)
+	header := u.columns[columnHeaders].Take(packedMutationHeaderSize)
+	if header == nil {
+		return wire.ErrMalformed
+	}
+	form, mutationHeader := header[0], kv.EncodedMutation(header[packedMutationHeaderSize-kv.MutationHeaderSize:])
+	keySize, valueSize, primarySize := mutationHeader.GetFieldSizes()
+	keySuffix := u.columns[columnKeys].Take(uint64(keySize - keyspace.PrefixSize))
+	value := u.columns[columnValues].Take(uint64(valueSize))
+	if len(keySuffix) != keySize-keyspace.PrefixSize || len(value) != valueSize {
+		return wire.ErrMalformed
+	}
+	lock.mutation = arena.allocate(kv.MutationHeaderSize + keySize + valueSize + primarySize)
+	binary.LittleEndian.PutUint64(lock.mutation, binary.LittleEndian.Uint64(mutationHeader))
+	key, primary := lock.mutation[kv.MutationHeaderSize:][:keySize], lock.mutation[len(lock.mutation)-primarySize:]
+	keySource, primarySource := hashSource(form)%hashSourceCount, hashSource(form>>hashSourceBits)%hashSourceCount
+	writeKey(key, header[1], keySource, u.takeHash(keySource), keySuffix)
+	if copy(lock.mutation[kv.MutationHeaderSize+keySize:], value); primarySize == 0 {
+		return u.columns[columnRaw].Err()
 	}
 	storedHash, suffixSize, suffix := u.takeHash(primarySource), primarySize-keyspace.PrefixSize, value
 	if form&primaryEndsKey != 0 {
-		suffix = entry[max(len(entry)-len(value)-max(suffixSize, 0), 0) : len(entry)-len(value)]
+		suffix = key[max(len(key)-max(suffixSize, 0), 0):]
 	} else if form&primaryIsValue == 0 {
 		suffix = u.columns[columnRaw].Take(uint64(suffixSize))
 	}
-	return appendKey(entry, header[3], primarySource, storedHash, suffix), nil
+	if len(suffix) != suffixSize {
+		return wire.ErrMalformed
+	}
+	writeKey(primary, header[2], primarySource, storedHash, suffix)
+	return u.columns[columnRaw].Err()
 }
 
 func (u *entryUnpacker) takeHash(source hashSource) []byte {
@@ -158,9 +189,12 @@ func (u *entryUnpacker) takeHash(source hashSource) []byte {
 	return u.columns[columnRaw].Take(keyspace.PrefixSize - 1)
 }
 
-func appendKey(buffer []byte, table byte, source hashSource, storedHash, suffix []byte) []byte {
-	if buffer = append(buffer, table); source == hashIsStored {
-		return append(append(buffer, storedHash...), suffix...)
+// writeKey fills key, which has the size of a prefix and suffix.
+func writeKey(key []byte, table byte, source hashSource, storedHash, suffix []byte) {
+	if key[0] = table; source == hashIsStored {
+		copy(key[1:], storedHash)
+	} else {
+		binary.BigEndian.PutUint32(key[1:], source.computeHash(suffix))
 	}
-	return append(binary.BigEndian.AppendUint32(buffer, source.computeHash(suffix)), suffix...)
+	copy(key[keyspace.PrefixSize:], suffix)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/wire"
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
 
@@ -18,18 +19,18 @@ func generateUUIDKey(random *rand.ChaCha8) []byte {
 	return slices.Concat(keyspace.AppendPrefix(nil, 1, id.String()), []byte{0x1f}, id[:])
 }
 
-func buildEntry(lockCount int, getMutation func(index int) (mutation kv.Mutation, primary []byte)) []byte {
-	var built effects
+func buildEntry(lockCount int, getMutation func(index int) (mutation kv.Mutation, primary []byte)) *Entry {
+	built := new(Entry)
 	for index := range lockCount {
 		mutation, primary := getMutation(index)
 		startTS := keyspace.Timestamp(1000 + index)
 		built.addLock(kv.LockSlot(index+1), &kv.Attempt{StartTS: startTS, Priority: startTS}, mutation.AppendEncoded(nil, primary))
 	}
 	built.addUnlock(1)
-	return built.take()
+	return built
 }
 
-func buildEntryOfEveryForm() []byte {
+func buildEntryOfEveryForm() *Entry {
 	random := rand.NewChaCha8([32]byte{})
 	order, text := generateUUIDKey(random), append(keyspace.AppendPrefix(nil, 2, "alice"), "alice"...)
 	orderID := order[keyspace.PrefixSize:]
@@ -41,11 +42,34 @@ func buildEntryOfEveryForm() []byte {
 	})
 }
 
+func unpackEntry(packed []byte) (locks []grantedLock, encodedEffects []byte, err error) {
+	var unpacker entryUnpacker
+	defer unpacker.close()
+	for err = unpacker.open(packed); err == nil && unpacker.hasLock(); {
+		lock := grantedLock{slot: unpacker.readSlot()}
+		if err = unpacker.readLock(&lock.storedLock, new(pageArena)); err == nil {
+			locks = append(locks, lock)
+		}
+	}
+	return locks, slices.Clone(unpacker.effects.Rest()), err
+}
+
 func TestPackedEntryIsRestoredExactly(t *testing.T) {
-	for _, expected := range [][]byte{buildEntry(0, nil), buildEntryOfEveryForm()} {
-		actual, err := unpackEntry(appendPackedEntry(nil, expected))
+	for _, expected := range []*Entry{buildEntry(0, nil), buildEntryOfEveryForm()} {
+		locks, encodedEffects, err := unpackEntry(appendPackedEntry(nil, expected))
 		require.NoError(t, err)
-		require.Equal(t, expected, actual)
+		require.Equal(t, expected.locks, locks)
+		require.Equal(t, expected.data, encodedEffects)
+	}
+}
+
+func TestPackedEntryWithATruncatedColumnIsMalformed(t *testing.T) {
+	for column := range columnCount {
+		var packer entryPacker
+		packer.setLocks(buildEntryOfEveryForm().locks)
+		packer.columns[column] = packer.columns[column][:len(packer.columns[column])-1]
+		_, _, err := unpackEntry(packer.appendPacked(nil, nil))
+		require.ErrorIs(t, err, wire.ErrMalformed, "column %d", column)
 	}
 }
 
@@ -62,8 +86,10 @@ func TestPackedEntryHasNoHashAndEachOrderIDOnce(t *testing.T) {
 func FuzzUnpackEntry(f *testing.F) {
 	f.Add(appendPackedEntry(nil, buildEntryOfEveryForm()))
 	f.Fuzz(func(t *testing.T, packed []byte) {
-		if entry, err := unpackEntry(packed); err != nil {
-			require.Nil(t, entry)
+		locks, _, _ := unpackEntry(packed)
+		for _, lock := range locks {
+			keySize, valueSize, primarySize := lock.mutation.GetFieldSizes()
+			require.Len(t, lock.mutation, kv.MutationHeaderSize+keySize+valueSize+primarySize)
 		}
 	})
 }

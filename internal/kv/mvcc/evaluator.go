@@ -31,9 +31,10 @@ type Evaluator struct {
 
 	safePoint, collectPoint, sealTS keyspace.Timestamp
 
-	effects effects
-	scratch []byte
-	// entryWriteCounts has the number of writes in each unapplied entry, and openWriteCount that of effects.
+	// openEntry is nil until there is an effect.
+	openEntry *Entry
+	scratch   []byte
+	// entryWriteCounts has the number of writes in each unapplied entry, and openWriteCount that of openEntry.
 	entryWriteCounts []int
 	openWriteCount   int
 }
@@ -192,7 +193,7 @@ func (e *Evaluator) GetLastSlot() kv.LockSlot { return e.lastSlot }
 func (e *Evaluator) SetSafePoint(safePoint keyspace.Timestamp) {
 	if safePoint > e.safePoint {
 		e.safePoint = safePoint
-		e.effects.addTimestamp(effectSetSafePoint, safePoint)
+		e.getOpenEntry().addTimestamp(effectSetSafePoint, safePoint)
 	}
 }
 
@@ -201,7 +202,7 @@ func (e *Evaluator) SetSafePoint(safePoint keyspace.Timestamp) {
 func (e *Evaluator) CollectGarbage(safePoint keyspace.Timestamp) {
 	if safePoint = min(safePoint, e.safePoint); safePoint > e.collectPoint {
 		e.collectPoint = safePoint
-		e.effects.addTimestamp(effectCollect, safePoint)
+		e.getOpenEntry().addTimestamp(effectCollect, safePoint)
 	}
 }
 
@@ -213,13 +214,18 @@ func (e *Evaluator) recordWrite(row *Row) {
 }
 
 // EntrySize returns the size of the entry that TakeEntry would return.
-func (e *Evaluator) EntrySize() int { return e.effects.getSize() }
+func (e *Evaluator) EntrySize() int {
+	if e.openEntry == nil {
+		return 0
+	}
+	return e.openEntry.GetSize()
+}
 
-// TakeEntry returns the effects since the last call as a log entry, which the
-// caller may put in the bufferpool. EntrySize must not be zero.
-func (e *Evaluator) TakeEntry() []byte {
+// TakeEntry returns the effects since the last call as a log entry. EntrySize must not be zero.
+func (e *Evaluator) TakeEntry() (entry *Entry) {
 	e.entryWriteCounts, e.openWriteCount = append(e.entryWriteCounts, e.openWriteCount), 0
-	return e.effects.take()
+	entry, e.openEntry = e.openEntry, nil
+	return entry
 }
 
 // FinishEntry tells the Evaluator that State has applied its oldest entry.

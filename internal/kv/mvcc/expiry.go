@@ -40,7 +40,7 @@ func (s *expiryState) observeExpiry(key, value []byte, commitTS keyspace.Timesta
 
 // SetExpiryCursor raises the expiry cursor.
 func (e *Evaluator) SetExpiryCursor(cursor keyspace.Timestamp) {
-	e.effects.addTimestamp(effectSetExpiryCursor, cursor)
+	e.getOpenEntry().addTimestamp(effectSetExpiryCursor, cursor)
 }
 
 // NewCellExpiryFunc returns the storage.Config.GetExpiry that corresponds to getExpiry.

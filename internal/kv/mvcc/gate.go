@@ -77,7 +77,7 @@ func (e *Evaluator) commitGate(lock *Lock, commitTS keyspace.Timestamp) {
 	if counter.gate == nil {
 		counter.gate = new(kv.Gate).Encode()
 	}
-	e.effects.addCommit(lock, commitTS, counter)
+	e.getOpenEntry().addCommit(lock, commitTS, counter)
 	counter.gate = bytes.Clone(lock.getValue())
 }
 

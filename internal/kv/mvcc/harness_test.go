@@ -31,7 +31,7 @@ type harness struct {
 	store          storage.Store
 	state          *State
 	evaluator      *Evaluator
-	unapplied      [][]byte
+	unapplied      []*Entry
 	index          uint64
 	now            time.Duration
 }
@@ -86,7 +86,7 @@ func (h *harness) evaluate(command kv.Command) kv.Reply {
 
 func (h *harness) propose() {
 	if h.evaluator.EntrySize() > 0 {
-		h.unapplied = append(h.unapplied, bytes.Clone(h.evaluator.TakeEntry()))
+		h.unapplied = append(h.unapplied, h.evaluator.TakeEntry())
 	}
 }
 

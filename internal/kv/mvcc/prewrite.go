@@ -44,7 +44,7 @@ func (e *Evaluator) prewrite(row *Row, command *kv.Command, now time.Duration, r
 			*reply = row.describeFailure(status, &command.Lock)
 			return
 		}
-		e.effects.addLock(lock.Slot, &lock.Attempt, command.Encoded)
+		e.getOpenEntry().addLock(lock.Slot, &lock.Attempt, command.Encoded)
 	}
 	*reply = kv.Reply{}
 	reply.Status, reply.CommitTS, reply.Slot = lock.getStatus(), lock.MinCommitTS, lock.Slot

@@ -17,8 +17,8 @@ const maxDeferredSize = 128 << 10
 var proposalPrefix = []byte{0, 4}
 
 // EncodeProposal returns the Raft proposal of an entry, in the memory of buffer. Compression shortens
-// what every replica receives and logs (journal/disk-bandwidth.md).
-func EncodeProposal(buffer, entry []byte) []byte {
+// what every replica receives and logs (journal/disk-bandwidth.md). It may run on any goroutine.
+func EncodeProposal(buffer []byte, entry *Entry) []byte {
 	return appendPackedEntry(append(buffer[:0], proposalPrefix...), entry)
 }
 
@@ -32,12 +32,17 @@ func (s *State) applyProposal(proposal []byte) error {
 		}
 		return s.applyVersion3(entry)
 	}
-	entry, err := unpackEntry(packed)
-	if err != nil {
+	var unpacker entryUnpacker
+	defer unpacker.close()
+	if err := unpacker.open(packed); err != nil {
 		return err
 	}
-	defer bufferpool.Put(entry)
-	return s.applyEntry(entry)
+	for unpacker.hasLock() {
+		if err := unpacker.readLock(s.locks.addWithArena(unpacker.readSlot())); err != nil {
+			return err
+		}
+	}
+	return s.applyEffects(unpacker.effects)
 }
 
 // DeferProposal is for a follower, whose state nothing reads. It applies many proposals together, so that

@@ -45,11 +45,11 @@ func (e *Evaluator) rollbackSecondary(row *Row, startTS keyspace.Timestamp) kv.R
 
 func (e *Evaluator) rollbackLock(lock *Lock) {
 	e.sales.addRollback(lock)
-	e.effects.addUnlock(lock.Slot)
+	e.getOpenEntry().addUnlock(lock.Slot)
 	e.removeLock(lock)
 }
 
 func (e *Evaluator) writeCell(row *Row, version uint64, value []byte) {
-	e.effects.addCell(row.key, version, value)
+	e.getOpenEntry().addCell(row.key, version, value)
 	e.recordWrite(row)
 }

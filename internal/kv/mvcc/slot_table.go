@@ -1,12 +1,12 @@
 package mvcc
 
 import (
-	"cmp"
 	"fmt"
 	"iter"
 	"math"
 	"math/bits"
 	"slices"
+	"sort"
 
 	"github.com/jorvik-market/jorvik/internal/base/prefetch"
 	"github.com/jorvik-market/jorvik/internal/kv"
@@ -15,17 +15,20 @@ import (
 const (
 	slotsPerPage = 64
 	// maxSparePages bounds the memory that a table keeps after a burst.
-	maxSparePages = 256
-	maxArenaSize  = 16 << 10
+	maxSparePages  = 256
+	maxArenaSize   = 16 << 10
+	indexHintCount = 256
 )
 
 // slotTable holds a shard's locks by slot, in pages of consecutive slots. A batch's locks are
 // therefore adjacent in memory, and the address of one follows from its slot without a cache miss.
 type slotTable[T any] struct {
-	// pages holds those with a lock, by ascending slot.
-	pages []slotPage[T]
-	// lastIndex is the page that was used last.
-	lastIndex  int
+	// pages ascend by slot. emptyCount of them have no lock and no memory. They stay until they
+	// are the majority, so that the others seldom change their indexes.
+	pages      []slotPage[T]
+	emptyCount int
+	// indexHints has, by the low bits of a page's number, the index where such a page was last found.
+	indexHints [indexHintCount]uint32
 	sparePages []*pageMemory[T]
 }
 
@@ -46,42 +49,38 @@ type pageMemory[T any] struct {
 // pageArena holds bytes of a page's elements. It is emptied when the page is reused.
 type pageArena []byte
 
-// clone returns a copy of data. If the arena must grow, the earlier copies keep its former memory.
-func (a *pageArena) clone(data []byte) []byte {
-	if len(*a)+len(data) > cap(*a) {
-		*a = make([]byte, 0, max(len(data), min(max(2*cap(*a), slotsPerPage*len(data)), maxArenaSize)))
+// allocate returns size bytes with arbitrary contents. If the arena must grow, earlier results keep its former memory.
+func (a *pageArena) allocate(size int) []byte {
+	if len(*a)+size > cap(*a) {
+		*a = make([]byte, 0, max(size, min(max(2*cap(*a), slotsPerPage*size), maxArenaSize)))
 	}
-	*a = append(*a, data...)
-	return (*a)[len(*a)-len(data):]
+	*a = (*a)[:len(*a)+size]
+	return (*a)[len(*a)-size:]
 }
 
 func getSlotBit(slot kv.LockSlot) uint64 { return 1 << (slot % slotsPerPage) }
 
-// findPage returns the page of slot, or nil. It sets lastIndex to where that page is or belongs.
+// findPage returns the page of slot, or nil.
 func (t *slotTable[T]) findPage(slot kv.LockSlot) *slotPage[T] {
-	firstSlot := slot - slot%slotsPerPage
-	if t.lastIndex < len(t.pages) && t.pages[t.lastIndex].firstSlot == firstSlot {
-		return &t.pages[t.lastIndex]
+	index := uint(t.indexHints[slot/slotsPerPage%indexHintCount])
+	if index < uint(len(t.pages)) && t.pages[index].firstSlot^slot < slotsPerPage {
+		return &t.pages[index]
 	}
-	return t.searchPage(firstSlot)
+	page, _ := t.searchPage(slot)
+	return page
 }
 
-func (t *slotTable[T]) searchPage(firstSlot kv.LockSlot) *slotPage[T] {
-	// The newest pages are usually all present, which gives the index without a search.
-	if last := len(t.pages) - 1; last >= 0 {
-		t.lastIndex = last - int((t.pages[last].firstSlot-firstSlot)/slotsPerPage)
-		if uint(t.lastIndex) <= uint(last) && t.pages[t.lastIndex].firstSlot == firstSlot {
-			return &t.pages[t.lastIndex]
-		}
+// searchPage is findPage without a hint. It also returns the index where the page is or belongs.
+func (t *slotTable[T]) searchPage(slot kv.LockSlot) (page *slotPage[T], index int) {
+	firstSlot, index := slot-slot%slotsPerPage, len(t.pages)
+	if index > 0 && t.pages[index-1].firstSlot >= firstSlot {
+		index = sort.Search(index, func(i int) bool { return t.pages[i].firstSlot >= firstSlot })
 	}
-	var isFound bool
-	t.lastIndex, isFound = slices.BinarySearchFunc(t.pages, firstSlot, func(page slotPage[T], slot kv.LockSlot) int {
-		return cmp.Compare(page.firstSlot, slot)
-	})
-	if !isFound {
-		return nil
+	t.indexHints[slot/slotsPerPage%indexHintCount] = uint32(index)
+	if index == len(t.pages) || t.pages[index].firstSlot != firstSlot {
+		return nil, index
 	}
-	return &t.pages[t.lastIndex]
+	return &t.pages[index], index
 }
 
 // find returns the element in slot, or nil. It does not read the element.
@@ -102,22 +101,31 @@ func (t *slotTable[T]) add(slot kv.LockSlot) *T {
 func (t *slotTable[T]) addWithArena(slot kv.LockSlot) (*T, *pageArena) {
 	page := t.findPage(slot)
 	if page == nil {
-		added := slotPage[T]{firstSlot: slot - slot%slotsPerPage}
-		if last := len(t.sparePages) - 1; last >= 0 {
-			added.memory, t.sparePages = t.sparePages[last], t.sparePages[:last]
-			prefetch.Object(added.memory)
-			added.memory.arena = added.memory.arena[:0]
-		} else {
-			added.memory = new(pageMemory[T])
-		}
-		t.pages = slices.Insert(t.pages, t.lastIndex, added)
-		page = &t.pages[t.lastIndex]
+		_, index := t.searchPage(slot)
+		t.pages = slices.Insert(t.pages, index, slotPage[T]{firstSlot: slot - slot%slotsPerPage})
+		page = &t.pages[index]
+		t.emptyCount++
+	}
+	if page.usedMask == 0 {
+		page.memory = t.takePageMemory()
+		t.emptyCount--
 	}
 	if page.usedMask&getSlotBit(slot) != 0 {
 		panic(fmt.Sprintf("lock slot %d is already in use", slot))
 	}
 	page.usedMask |= getSlotBit(slot)
 	return &page.memory.elements[slot%slotsPerPage], &page.memory.arena
+}
+
+func (t *slotTable[T]) takePageMemory() (memory *pageMemory[T]) {
+	last := len(t.sparePages) - 1
+	if last < 0 {
+		return new(pageMemory[T])
+	}
+	memory, t.sparePages = t.sparePages[last], t.sparePages[:last]
+	prefetch.Object(memory)
+	memory.arena = memory.arena[:0]
+	return memory
 }
 
 // remove empties slot, and returns its element, which is valid until the next add.
@@ -128,11 +136,22 @@ func (t *slotTable[T]) remove(slot kv.LockSlot) *T {
 	}
 	memory := page.memory
 	if page.usedMask &^= getSlotBit(slot); page.usedMask == 0 {
-		if t.pages = slices.Delete(t.pages, t.lastIndex, t.lastIndex+1); len(t.sparePages) < maxSparePages {
-			t.sparePages = append(t.sparePages, memory)
-		}
+		t.releasePage(page)
 	}
 	return &memory.elements[slot%slotsPerPage]
+}
+
+func (t *slotTable[T]) releasePage(page *slotPage[T]) {
+	if len(t.sparePages) < maxSparePages {
+		t.sparePages = append(t.sparePages, page.memory)
+	}
+	page.memory = nil
+	if t.emptyCount++; 2*t.emptyCount > len(t.pages) {
+		t.pages, t.emptyCount = slices.DeleteFunc(t.pages, func(page slotPage[T]) bool { return page.usedMask == 0 }), 0
+		for index, kept := range t.pages {
+			t.indexHints[kept.firstSlot/slotsPerPage%indexHintCount] = uint32(index)
+		}
+	}
 }
 
 // dropSparePages releases the unused pages, whose former locks keep their messages in memory.

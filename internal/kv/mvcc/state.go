@@ -111,16 +111,17 @@ func (s *State) decodeLocks(reader *wire.Reader, format byte) {
 }
 
 func (s *State) encodeRecord() []byte {
-	record := effects{locks: []byte{stateFormat}}
+	record := []byte{stateFormat}
 	for _, timestamp := range [...]keyspace.Timestamp{s.safePoint, s.collectPoint, s.maxCommitTS, s.expiryCursor, s.maxExpiry} {
-		record.locks = wire.AppendUint64(record.locks, timestamp)
+		record = wire.AppendUint64(record, timestamp)
 	}
-	record.locks = wire.AppendUint64(wire.AppendUint64(record.locks, s.checkpointID), s.sealTS)
-	record.locks = s.appendGroups(wire.AppendUint64(record.locks, s.minExpiry))
+	record = wire.AppendUint64(wire.AppendUint64(record, s.checkpointID), s.sealTS)
+	record = s.appendGroups(wire.AppendUint64(record, s.minExpiry))
+	var previous lockContext
 	for slot, lock := range s.locks.all() {
-		record.addLock(slot, &lock.Attempt, lock.mutation)
+		record = append(appendLockFields(record, slot, &lock.Attempt, &previous), lock.mutation...)
 	}
-	return record.locks
+	return record
 }
 
 // SafePoint returns the lowest snapshot that may be read.

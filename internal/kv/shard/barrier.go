@@ -2,9 +2,10 @@ package shard
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
-	"github.com/jorvik-market/jorvik/internal/base/bufferpool"
+	"github.com/jorvik-market/jorvik/internal/base/coverage"
 	"github.com/jorvik-market/jorvik/internal/base/flow"
 	"github.com/jorvik-market/jorvik/internal/base/metrics"
 	"github.com/jorvik-market/jorvik/internal/kv"
@@ -22,7 +23,11 @@ const (
 	// maxEntrySize ends a round in the middle of a task, which may evaluate any number of commands.
 	// An entry exceeds it by at most one command's effects, or one group of a list's.
 	maxEntrySize = 4 << 20
+	// An entry with more than maxInlineLockCount locks is packed off the loop, of whose time that takes a quarter.
+	maxInlineLockCount = 2048
 )
+
+var pathPackedOffLoop = coverage.NewPath("entry_packed_off_loop")
 
 // barrier holds replies back until everything that their evaluation saw has
 // applied, and a quorum has confirmed the leadership since they arrived (S5).
@@ -30,6 +35,8 @@ const (
 // effects, else with a ReadIndex.
 type barrier struct {
 	open round
+	// unsubmitted are the closed rounds from the one whose entry is being packed, oldest first.
+	unsubmitted []round
 	// proposed are the rounds whose entries have not applied, oldest first.
 	proposed       []round
 	inFlightCount  int
@@ -49,8 +56,8 @@ type barrier struct {
 }
 
 type round struct {
-	// entry is the uncompressed proposal, if there is one.
-	entry     []byte
+	// entry is nil if the round has no effects.
+	entry     *mvcc.Entry
 	replies   outbox
 	reads     []read
 	startedAt time.Duration
@@ -126,18 +133,51 @@ func (l *leader) flush() {
 	l.open = round{replies: outbox{sizeHint: closed.replies.getMeanSize()}}
 	l.inFlightCount++
 	l.flushedAt = l.now
-	if l.evaluator.EntrySize() == 0 {
-		l.machine.group.Confirm(func() { l.release(closed) })
+	if l.evaluator.EntrySize() > 0 {
+		closed.entry = l.evaluator.TakeEntry()
+		l.unappliedBytes += closed.entry.GetSize()
+	}
+	if l.unsubmitted = append(l.unsubmitted, closed); len(l.unsubmitted) == 1 {
+		l.submitRounds()
+	}
+}
+
+// submitRounds passes the closed rounds to the group in their order, so that each follows the entries that it has seen.
+func (l *leader) submitRounds() {
+	for len(l.unsubmitted) > 0 {
+		switch entry := l.unsubmitted[0].entry; {
+		case entry == nil:
+		case entry.GetLockCount() <= maxInlineLockCount:
+			l.compressed = mvcc.EncodeProposal(l.compressed, entry)
+		default:
+			pathPackedOffLoop.Record()
+			l.machine.loop.Background(func() { l.compressed = mvcc.EncodeProposal(l.compressed, entry) }, func() {
+				l.run(func() {
+					l.submitOldestRound()
+					l.submitRounds()
+				})
+			})
+			return
+		}
+		l.submitOldestRound()
+	}
+}
+
+// submitOldestRound requires that compressed holds the proposal of the round's entry, if it has one.
+func (l *leader) submitOldestRound() {
+	closed := l.unsubmitted[0]
+	if l.unsubmitted = slices.Delete(l.unsubmitted, 0, 1); closed.entry == nil {
+		l.confirmRound(closed)
 		return
 	}
-	entry := l.evaluator.TakeEntry()
-	closed.entry = entry
-	l.unappliedBytes += len(entry)
 	l.proposed = append(l.proposed, closed)
 	proposalCount.Inc()
-	proposedBytes.Add(float64(len(entry)))
-	l.compressed = mvcc.EncodeProposal(l.compressed, entry)
+	proposedBytes.Add(float64(closed.entry.GetSize()))
 	l.machine.group.Propose(l.compressed)
+}
+
+func (l *leader) confirmRound(closed round) {
+	l.machine.group.Confirm(func() { l.release(closed) })
 }
 
 // applyProposal is called when the oldest proposed entry has committed.
@@ -146,8 +186,8 @@ func (l *leader) applyProposal() {
 	l.proposed[0] = round{}
 	l.proposed = l.proposed[1:]
 	l.machine.State.Apply(applied.entry)
-	l.unappliedBytes -= len(applied.entry)
-	bufferpool.Put(applied.entry)
+	l.unappliedBytes -= applied.entry.GetSize()
+	applied.entry.Release()
 	l.appliedSlot = applied.lastSlot
 	l.evaluator.FinishEntry()
 	l.release(applied)

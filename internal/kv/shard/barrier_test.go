@@ -41,3 +41,34 @@ func TestCachedAndLoadedRowsOfOneMessageShareARound(t *testing.T) {
 	h.requireStatus(kv.StatusOK, insert-1)
 	h.requireStatus(kv.StatusOK, insert)
 }
+
+// The simulated disk's stall delays all background work.
+func TestRoundsFollowAnEntryThatIsPackedOffTheLoop(t *testing.T) {
+	const lockCount = 3000
+	for _, changesLeader := range []bool{false, true} {
+		h := newHarness(t, lockCount)
+		h.host.StallDisk(10 * stepTime)
+		var prewrites []kv.Command
+		for index := range keyspace.Timestamp(lockCount) {
+			prewrites = append(prewrites, newDecrement(10+index, 1))
+		}
+		lastPrewriteID := h.send(prewrites...)
+		repeatedID := h.send(prewrites[0])
+		smallEntryID := h.send(newIncrement(5000))
+		h.RunFor(5 * stepTime)
+		h.requireNoReply(lastPrewriteID, repeatedID, smallEntryID)
+
+		if changesLeader {
+			h.changeLeader()
+			h.RunFor(10 * stepTime)
+			h.requireNoReply(lastPrewriteID, repeatedID, smallEntryID)
+			require.Zero(t, h.countLocks())
+			continue
+		}
+		for _, id := range []kv.RequestID{lastPrewriteID, repeatedID, smallEntryID} {
+			h.requireStatus(kv.StatusOK, id)
+		}
+		h.changeLeader()
+		require.Equal(t, lockCount+1, h.countLocks())
+	}
+}
