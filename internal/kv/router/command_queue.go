@@ -9,7 +9,7 @@ import (
 
 // maxEncodedSize bounds what a shard encodes before a flush. An idle shard keeps no more than maxIdleEncodedSize.
 const (
-	maxEncodedSize     = targetMessageSize / 4
+	maxEncodedSize     = targetMessageSize
 	maxIdleEncodedSize = 64 << 10
 )
 
