@@ -111,7 +111,7 @@ type runEngine struct {
 	inheritedIndexes sync.Map
 	// reservedBytes is the disk space that running merges have yet to fill.
 	reservedBytes atomic.Int64
-	// writebackMutex keeps one write of the process in the disk's queue, which
+	// writebackMutex keeps one write of all merges and imports in the disk's queue, which
 	// bounds what an fsync of the Raft log waits for.
 	writebackMutex sync.Mutex
 }

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/priority"
 )
 
 const typicalBlockSize = 1 << 10
@@ -125,12 +126,24 @@ func (s *runStore) removeUnlistedFiles() {
 	s.scheduleMerges()
 }
 
-func (s *runStore) Commit(checkpoint Checkpoint) (View, error) {
+func (s *runStore) Commit(checkpoint Checkpoint) (view View, err error) {
+	if s.engine.IsSynchronous || checkpoint.CellCount < minLowPriorityCellCount {
+		return s.writeCheckpoint(checkpoint)
+	}
+	priority.RunLow(func() { view, err = s.writeCheckpoint(checkpoint) })
+	return view, err
+}
+
+// minLowPriorityCellCount takes a few milliseconds, and so is worth a thread.
+const minLowPriorityCellCount = 10_000
+
+func (s *runStore) writeCheckpoint(checkpoint Checkpoint) (View, error) {
 	s.removeUnlistedFiles()
 	if err := s.waitForMergeBacklog(); err != nil {
 		return nil, err
 	}
-	written, err := writeRun(&s.segmentDirectory, writeOptions{afterWrite: checkpointBytes.Add, mayEvictRetired: true}, func(writer *runWriter) error {
+	options := writeOptions{afterWrite: checkpointBytes.Add, mayEvictRetired: true, overlapsWriteback: true}
+	written, err := writeRun(&s.segmentDirectory, options, func(writer *runWriter) error {
 		return writer.addCells(checkpoint.Cells)
 	})
 	if err != nil {

@@ -14,6 +14,9 @@ type writeOptions struct {
 	afterWrite func(byteCount float64)
 	// mayEvictRetired lets a full disk cost a retired store. A merge can wait instead.
 	mayEvictRetired bool
+	// overlapsWriteback leaves the writer's last write in the disk's queue, whatever other writers have there.
+	// Orders wait for checkpoints that fall behind (journal/batch-path.md).
+	overlapsWriteback bool
 }
 
 // writerBuffers is the memory that one checkpoint or merge leaves to the next.
@@ -283,6 +286,10 @@ func (w *runWriter) flushBuffer(byteCount int) error {
 }
 
 func (w *runWriter) writeBack(size int64) error {
+	if w.overlapsWriteback {
+		_, err := w.file.SyncTo(size)
+		return err
+	}
 	mutex := &w.directory.engine.writebackMutex
 	mutex.Lock()
 	defer mutex.Unlock()

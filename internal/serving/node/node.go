@@ -49,8 +49,10 @@ type Config struct {
 	Logger *slog.Logger
 	// MemoryBudget is in bytes; see PlanMemory. Default 256 MiB.
 	MemoryBudget int64
-	Meta         meta.Config
-	FastLayout   txn.FastLayout
+	// CheckpointConcurrency is that of replica.Config.
+	CheckpointConcurrency int
+	Meta                  meta.Config
+	FastLayout            txn.FastLayout
 	// SummarizeRows, Grouping and GetResidency are those of shard.Config.
 	SummarizeRows kv.SummaryFunc
 	Grouping      kv.Grouping
@@ -202,7 +204,7 @@ func (n *Node) newHostConfig(config *Config) replica.Config {
 		FS: config.FS, Engine: config.Engine, Directory: config.FS.PathJoin(config.Directory, hostDirectory),
 		WriteBufferBytes: memory.WriteBufferBytes, CheckpointBytes: memory.CheckpointBytes, MaxUncommittedBytes: memory.MaxUncommittedBytes,
 		Log: limitLogSize(memory.Log, config.FS, config.Directory), WatchPeers: n.monitor.Watch, HasJoined: n.metaServer.HasJoined,
-		FetchCommitRecords: n.metaClient.FetchCommitRecords,
+		FetchCommitRecords: n.metaClient.FetchCommitRecords, CheckpointConcurrency: config.CheckpointConcurrency,
 		GetFitness: func() peer.Fitness {
 			_, isInBackoff := n.monitor.GetView()
 			return peer.Fitness{

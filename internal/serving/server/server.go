@@ -131,7 +131,9 @@ func Run(ctx context.Context, config Config) error {
 	var diskSpace diskSpaceMonitor
 	config.Meta.GetUsableBytes = diskSpace.usableBytes.Load
 	running, err := node.Open(node.Config{
-		FastLayout: rules.FastLayout, SummarizeRows: consistency.SummarizeRows, AbandonRate: config.AbandonRate, Backups: &continuous.Settings{CoreCount: goruntime.GOMAXPROCS(0)},
+		CheckpointConcurrency: max(goruntime.GOMAXPROCS(0)/2, 2),
+		FastLayout:            rules.FastLayout, SummarizeRows: consistency.SummarizeRows, AbandonRate: config.AbandonRate,
+		Backups:  &continuous.Settings{CoreCount: goruntime.GOMAXPROCS(0)},
 		Grouping: sales.Grouping, GetExpiry: schema.GetExpiry, GetResidency: schema.GetResidency, ResidentBudget: residentBudget,
 		NewExpirer: func(coordinator *txn.Coordinator, metadata *meta.Client) node.Expirer {
 			return expiry.NewExpirer(runtime, config.Logger, coordinator, metadata, 0)

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package priority
+
+// RunLow runs work. Only Linux has a priority for each thread.
+func RunLow(work func()) { work() }
