@@ -8,6 +8,13 @@ import (
 	"github.com/jorvik-market/jorvik/internal/kv/mvcc"
 )
 
+// About 1% of the healthy locks are overtaken too, so the reads that can gain limit the settlements. A read of one
+// key allows settlementsPerKeyRead, and one that meets every lock of the shard maxSettlementCredit.
+const (
+	settlementsPerKeyRead = 8
+	maxSettlementCredit   = 256
+)
+
 var pathOvertaken = coverage.NewPath("lock_overtaken")
 
 // overtakenLocks finds orphans before their timeout, while reads wait for locks. A coordinator commits its locks
@@ -16,7 +23,9 @@ var pathOvertaken = coverage.NewPath("lock_overtaken")
 type overtakenLocks struct {
 	// trackUntil is readerMemory after the last read that locks could delay.
 	trackUntil time.Duration
-	progress   map[client]*clientProgress
+	// settlementCredit is the number of overtaken locks that may still be settled.
+	settlementCredit int
+	progress         map[client]*clientProgress
 	// sender is the progress of the client whose batch is being handled, or nil.
 	sender *clientProgress
 	// leads has, for each committed fast lock, how much younger its client's youngest committed lock was.
@@ -34,6 +43,14 @@ type clientProgress struct {
 type grantRange struct {
 	afterSlot, lastSlot kv.LockSlot
 	grantedAt           time.Duration
+}
+
+// trackOvertakenLocks is called for a read that locks can delay.
+func (l *leader) trackOvertakenLocks(meetsEveryLock bool) {
+	l.trackUntil = l.now + readerMemory
+	if l.settlementCredit = min(l.settlementCredit+settlementsPerKeyRead, maxSettlementCredit); meetsEveryLock {
+		l.settlementCredit = maxSettlementCredit
+	}
 }
 
 // beginClientBatch returns the argument of finishClientBatch.
@@ -77,9 +94,10 @@ func (l *leader) finishClientBatch(afterSlot kv.LockSlot) {
 	sender.earlierGrantAt = sender.youngestGrantAt
 	maxLead, isKnown := l.leads.getPercentile99(l.now)
 	for isKnown && len(sender.grants) > 0 && sender.youngestGrantAt-sender.grants[0].grantedAt >= maxLead {
-		for slot := sender.grants[0].afterSlot + 1; slot <= sender.grants[0].lastSlot; slot++ {
+		for slot := sender.grants[0].afterSlot + 1; slot <= sender.grants[0].lastSlot && l.settlementCredit > 0; slot++ {
 			if lock := l.evaluator.FindLockInSlot(slot); lock != nil && lock.MinCommitTS != 0 {
 				pathOvertaken.Record()
+				l.settlementCredit--
 				l.settleLock(lock)
 			}
 		}

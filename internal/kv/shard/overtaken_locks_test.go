@@ -1,6 +1,8 @@
 package shard_test
 
 import (
+	"bytes"
+	"fmt"
 	"testing"
 	"time"
 
@@ -52,5 +54,25 @@ func TestOvertakenLockIsSettledBeforeItsTimeoutOnlyWhileThereAreReads(t *testing
 			p.waitForResolution(p.orphanTS).done(0, nil)
 		}
 		require.Empty(t, p.resolutions)
+	}
+}
+
+func TestOneReadOfAKeySettlesFewOvertakenLocks(t *testing.T) {
+	p := &orderPipeline{harness: newHarness(t, 1<<20), lastTS: firstPipelineTS}
+	p.isRead = true
+	p.runSteps(1000)
+	// The first read spends what the settled reads have allowed.
+	for _, expectedCount := range []int{256, 8} {
+		p.isRead, p.resolutions = false, nil
+		var orphans []kv.Command
+		for index := range keyspace.Timestamp(300) {
+			orphan := newPrewrite(p.lastTS*1000+index, kv.Mutation{Kind: kv.Insert, Key: fmt.Append(bytes.Clone(couponKey), p.lastTS, "-", index)})
+			orphan.Op = kv.OpPrewriteFast
+			orphans = append(orphans, orphan)
+		}
+		p.send(append(orphans, newStockRead(p.lastTS))...)
+		p.runSteps(pipelineDepth + 10)
+		require.Len(t, p.resolutions, expectedCount)
+		p.runSteps(50)
 	}
 }

@@ -47,7 +47,7 @@ func (l *leader) startRead(r *request) {
 	}
 	if lock := l.findBlocker(&started); lock != nil {
 		if started.HasWaited = true; !started.isScanOfOnePosition() {
-			l.trackUntil = l.now + readerMemory
+			l.trackOvertakenLocks(r.Op != kv.OpRead)
 		}
 		l.blockedReads = append(l.blockedReads, blockedRead{lock.Slot, lock.GrantedAt, l.now, new(started)})
 	} else {

@@ -70,7 +70,8 @@ func (l *leader) startSettledRead(r *request) {
 		l.refuseInvalid(r)
 		return
 	}
-	l.settleAllUntil, l.trackUntil = l.now+readerMemory, l.now+readerMemory
+	l.settleAllUntil = l.now + readerMemory
+	l.trackOvertakenLocks(true)
 	l.observeRead(r.StartTS, pushTS)
 	snapshots := make([]keyspace.Timestamp, 0, len(keys))
 	var locks [mvcc.GroupSize]*mvcc.Lock
