@@ -25,6 +25,15 @@ class Sample {
   outcomeCount = 0;
   lateCount = 0;
   errorCount = 0;
+
+  get resultCount(): number {
+    return this.outcomeCount + this.errorCount;
+  }
+
+  /** An error counts as late, because an overloaded gateway stays fast by refusing. */
+  get missCount(): number {
+    return this.lateCount + this.errorCount;
+  }
 }
 
 /**
@@ -55,7 +64,7 @@ export class GatewayShare {
   }
 
   get hasOrderResults(): boolean {
-    return this.#samples.order.outcomeCount + this.#samples.order.errorCount > 0;
+    return this.#samples.order.resultCount > 0;
   }
 
   /** Returns true with the probability of the share. */
@@ -106,20 +115,27 @@ export class GatewayShare {
     const means = answering.map((sample) => sample.totalLatencyMs / sample.outcomeCount).sort((a, b) => a - b);
     const medianMs = means[(means.length - 1) >> 1];
     if (medianMs === undefined) return;
-    const outcomeCount = answering.reduce((sum, sample) => sum + sample.outcomeCount, 0);
-    const lateCount = answering.reduce((sum, sample) => sum + sample.lateCount, 0);
+    const total = new Sample();
+    for (const each of shares) {
+      total.outcomeCount += each.#samples[kind].outcomeCount;
+      total.lateCount += each.#samples[kind].lateCount;
+      total.errorCount += each.#samples[kind].errorCount;
+    }
     for (const each of shares) {
       const sample = each.#samples[kind];
+      const othersCount = total.resultCount - sample.resultCount + 1;
       // The half order in the numerator keeps a few lucky orders of the others from counting as proof.
-      const othersFraction = (lateCount - sample.lateCount + 0.5) / (outcomeCount - sample.outcomeCount + 1);
+      const othersFraction = (total.missCount - sample.missCount + 0.5) / othersCount;
       const silenceMs = kind === "order" ? now - (each.#awaitedSince ?? now) : 0;
       if (each.#lateLimitMs > 0) each.#update(sample, silenceMs, 2 * othersFraction + lateFractionMargin, now);
+      // The others may be refusing the load that this one would serve.
+      if (total.errorCount - sample.errorCount > lateFractionMargin * othersCount) each.#pausedUntil = -Infinity;
       each.#lateLimitMs = 1.5 * medianMs + lateMarginMs;
     }
   }
 
   #update(sample: Sample, silenceMs: number, maxLateFraction: number, now: number): void {
-    const lateCredit = this.#lateCredit + maxLateFraction * sample.outcomeCount - sample.lateCount;
+    const lateCredit = this.#lateCredit + maxLateFraction * sample.resultCount - sample.missCount;
     this.#lateCredit = Math.min(Math.max(lateCredit, 0), maxLateCredit);
     this.#isSilent = silenceMs > this.#lateLimitMs;
     const waitMs = sample.outcomeCount > 0 ? 0 : sample.errorCount > 0 ? Infinity : silenceMs;

@@ -81,3 +81,26 @@ test("three gateways are active, and a standby replaces a paused one", () => {
   assert.equal(replaced.length, 3);
   assert.ok(!replaced.includes(pausedIndex));
 });
+
+test("a paused gateway returns when the other refuses its load", () => {
+  const orderCount = 400;
+  const capacity = 240;
+  const gateways = [new GatewayShare(), new GatewayShare()].map((share) => ({ share, requestCount: 0 }));
+  let refusedCount = 0;
+  for (let interval = 0; interval < 100; interval++) {
+    const totalShare = gateways.reduce((sum, { share }) => sum + share.value, 0);
+    for (const [index, { share }] of gateways.entries()) {
+      const isStalled = index === 0 && interval >= 5 && interval < 7;
+      for (let order = 0; order < (orderCount * share.value) / totalShare; order++) {
+        if (!isStalled && order < capacity) {
+          share.recordOutcome("order", 20);
+          continue;
+        }
+        share.recordOrderError();
+        if (interval >= 30) refusedCount++;
+      }
+    }
+    GatewayShare.updateShares(gateways, interval * 50, "order");
+  }
+  assert.equal(refusedCount, 0);
+});

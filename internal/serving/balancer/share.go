@@ -51,6 +51,11 @@ func (s *Sample) RecordOutcome(latency, lateLimit time.Duration) {
 	}
 }
 
+func (s *Sample) countResults() int { return s.outcomeCount + s.errorCount }
+
+// countMisses treats an error as late, because an overloaded gateway stays fast by refusing.
+func (s *Sample) countMisses() int { return s.lateCount + s.errorCount }
+
 // shareState is a client's opinion of one gateway.
 type shareState struct {
 	// share is in [minShare, 1].
@@ -79,8 +84,9 @@ func updateShares(now time.Time, shares []*shareState, samples []Sample, lateLim
 	for _, sample := range samples {
 		if sample.outcomeCount > 0 {
 			means = append(means, sample.totalLatency/time.Duration(sample.outcomeCount))
-			total.outcomeCount, total.lateCount = total.outcomeCount+sample.outcomeCount, total.lateCount+sample.lateCount
 		}
+		total.outcomeCount, total.lateCount = total.outcomeCount+sample.outcomeCount, total.lateCount+sample.lateCount
+		total.errorCount += sample.errorCount
 	}
 	if len(means) == 0 {
 		return lateLimit
@@ -92,8 +98,13 @@ func updateShares(now time.Time, shares []*shareState, samples []Sample, lateLim
 	}
 	for index, sample := range samples {
 		// The half order in the numerator keeps a few lucky orders of the others from counting as proof.
-		othersFraction := (float64(total.lateCount-sample.lateCount) + 0.5) / float64(total.outcomeCount-sample.outcomeCount+1)
+		othersCount := float64(total.countResults() - sample.countResults() + 1)
+		othersFraction := (float64(total.countMisses()-sample.countMisses()) + 0.5) / othersCount
 		shares[index].update(now, sample, lateLimit, 2*othersFraction+lateFractionMargin)
+		// The others may be refusing the load that this one would serve.
+		if float64(total.errorCount-sample.errorCount) > lateFractionMargin*othersCount {
+			shares[index].pausedUntil = time.Time{}
+		}
 	}
 	maxShare := minShare
 	for _, each := range shares {
@@ -106,7 +117,7 @@ func updateShares(now time.Time, shares []*shareState, samples []Sample, lateLim
 }
 
 func (g *shareState) update(now time.Time, sample Sample, lateLimit time.Duration, maxLateFraction float64) {
-	g.lateCredit += maxLateFraction*float64(sample.outcomeCount) - float64(sample.lateCount)
+	g.lateCredit += maxLateFraction*float64(sample.countResults()) - float64(sample.countMisses())
 	isLate := g.lateCredit < 0
 	g.lateCredit = min(max(g.lateCredit, 0), maxLateCredit)
 	g.isSilent = sample.silence > lateLimit

@@ -108,3 +108,25 @@ func TestClientsSettleWithinEachGatewaysCapacity(t *testing.T) {
 	require.Greater(t, minLoad, 1-capacities[1])
 	require.Less(t, maxLoad, 1.15*capacities[0])
 }
+
+// Each of two gateways serves 60% of the orders, and refuses any more at once.
+func TestPausedGatewayReturnsWhenTheOtherRefusesItsLoad(t *testing.T) {
+	const capacity, latency = modelOrderCount * 6 / 10, 20 * time.Millisecond
+	m := newShareModel(1, 2)
+	shares, refusedCount := m.shares[0], 0
+	for interval := range 100 {
+		samples := make([]Sample, len(shares))
+		for index := range samples {
+			for order := range int(modelOrderCount*m.getFraction(shares, index) + m.random.Float64()) {
+				if isStalled := index == 0 && interval >= 5 && interval < 7; !isStalled && order < capacity {
+					samples[index].RecordOutcome(latency, m.lateLimits[0])
+				} else if samples[index].RecordError(); interval >= 30 {
+					refusedCount++
+				}
+			}
+		}
+		m.lateLimits[0] = updateShares(m.now, shares, samples, m.lateLimits[0])
+		m.now = m.now.Add(comparisonInterval)
+	}
+	require.Zero(t, refusedCount)
+}
