@@ -81,3 +81,8 @@ descriptor. It was not adopted, for two reasons:
   another volume opens today, and would no longer. `TestSymbolicLinkToAnotherVolumeIsFollowed` keeps that case.
 - `vfs` cannot wrap an `*os.File`. The adapter would repeat its `fdatasync`, `readahead`, `sync_file_range` and `statfs`
   for each system, which is more code than the rewriting of paths that it replaces.
+
+## `RENAME_NOREPLACE` for a backup's file
+
+`cli` publishes a file without replacing another by a hard link, or by a reserved name where there are none. One `renameat2` would do that on a local Linux file system.
+It was not adopted: rename(2) says that the flag needs the file system's support, and it does not exist on other systems, so both present cases would remain beside it.
