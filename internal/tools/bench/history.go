@@ -21,6 +21,9 @@ const (
 	maxHistoryOrders  = 1 << 40
 	// A call of Restore waits for its slowest shard and then for its receipt, so many must be open.
 	historyCallsPerGateway = 32
+	// historyStallTimeout is how long a load may go without one successful call. A single call may exceed
+	// Connection.Timeout whenever a shard of a saturated cluster splits, moves or waits for a merge.
+	historyStallTimeout = 10 * time.Minute
 )
 
 // historyLoader restores one worker's part of a generated backup. That holds the accounts and the unredeemed
@@ -33,6 +36,8 @@ type historyLoader struct {
 	spentAmounts, soldUnits []atomic.Int64
 	// nextRowIndex is the index in the backup at which the next table starts.
 	nextRowIndex int64
+	// succeededAt and warnedAt are the Unix times, in nanoseconds, of the last successful call and the last logged retry.
+	succeededAt, warnedAt atomic.Int64
 }
 
 // historyTable is elementCount elements, each of rowsPerElement rows.
@@ -73,6 +78,7 @@ func (l *loader) loadHistory(ctx context.Context) error {
 		spentAmounts: make([]atomic.Int64, l.accountCount), soldUnits: make([]atomic.Int64, l.Spec.Items),
 	}
 	h.earlier.couponCount = math.MaxInt64
+	h.succeededAt.Store(time.Now().UnixNano())
 	// Workers do not communicate, so each has items of its own.
 	for item := range h.earlier.itemIDs {
 		h.earlier.itemIDs[item] = l.Prefix + "-h" + strconv.FormatInt(l.WorkerIndex, 10) + "-item-" + strconv.Itoa(item)
@@ -99,12 +105,28 @@ func (h *historyLoader) restoreTable(ctx context.Context, table historyTable) er
 	return err
 }
 
+// sendRestore repeats request after a transient error, until the load has stalled for historyStallTimeout.
 func (h *historyLoader) sendRestore(ctx context.Context, request *jorvikv1.RestoreRequest) error {
 	request.SnapshotTs = uint64(historySnapshotTS)
-	return h.gateways.Retry(ctx, func(ctx context.Context, gateway *gatewaypool.Gateway) error {
-		_, err := gateway.GetAdminService().Restore(ctx, request)
-		return err
-	})
+	for {
+		err := h.gateways.Retry(ctx, func(ctx context.Context, gateway *gatewaypool.Gateway) error {
+			_, err := gateway.GetAdminService().Restore(ctx, request)
+			return err
+		})
+		now := time.Now().UnixNano()
+		if err == nil {
+			h.succeededAt.Store(now)
+		}
+		if ctx.Err() != nil || !gatewaypool.IsTransient(status.Code(err)) {
+			return err
+		}
+		if time.Duration(now-h.succeededAt.Load()) > historyStallTimeout {
+			return fmt.Errorf("no call has succeeded for %v; repeat the command to resume: %w", historyStallTimeout, err)
+		}
+		if warnedAt := h.warnedAt.Load(); time.Duration(now-warnedAt) > loadProgressPeriod && h.warnedAt.CompareAndSwap(warnedAt, now) {
+			h.Logf("repeating a call of Restore: %v", err)
+		}
+	}
 }
 
 // finishRestore opens the cluster, unless it lacks the rows of another worker.
