@@ -62,6 +62,8 @@ type population struct {
 	freshReads  readArchive
 	// allowsHoldTimeouts is set once the feed has shown that no gateway would ignore one.
 	allowsHoldTimeouts atomic.Bool
+	// hasVersion4 is set once no gateway would refuse a method of that version, or ignore one of its fields.
+	hasVersion4 atomic.Bool
 }
 
 func (p *population) formatID(kind string, number int) string {
@@ -104,7 +106,7 @@ func (p *population) addOrder(random *rand.Rand, change func(*jorvikv1.PlaceOrde
 				order.Lines = append(order.Lines, &jorvikv1.OrderLine{ItemId: itemID, Quantity: 1 + random.Int64N(2)})
 			}
 		}
-		if random.IntN(4) == 0 {
+		if random.IntN(4) == 0 && p.hasVersion4.Load() {
 			for _, line := range order.Lines {
 				line.Amount = new(int64(0))
 			}
@@ -153,7 +155,8 @@ func (p *population) newAdjustment(random *rand.Rand) proto.Message {
 	}
 	if random.IntN(2) == 0 {
 		return &jorvikv1.AdjustStockRequest{
-			RequestId: requestID, ItemId: p.formatID("item", random.IntN(scarceItemCount)), Delta: delta, AllowShortfall: random.IntN(2) == 0,
+			RequestId: requestID, ItemId: p.formatID("item", random.IntN(scarceItemCount)), Delta: delta,
+			AllowShortfall: random.IntN(2) == 0 && p.hasVersion4.Load(),
 		}
 	}
 	return &jorvikv1.AdjustBalanceRequest{RequestId: requestID, ShopperId: p.formatID("shopper", random.IntN(underfundedCount)), Delta: 20 * delta}

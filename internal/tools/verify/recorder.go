@@ -53,12 +53,14 @@ func (r *recorder) finishCall(call *Call, response proto.Message, err error) *Ca
 	return call
 }
 
-func (r *recorder) readGatewayVersion(ctx context.Context) error {
-	return r.gateways.Retry(ctx, func(ctx context.Context, gateway *gatewaypool.Gateway) error {
+// readGatewayVersion returns the version below which the cluster refuses gateways.
+func (r *recorder) readGatewayVersion(ctx context.Context) (version keyspace.ClusterVersion, err error) {
+	err = r.gateways.Retry(ctx, func(ctx context.Context, gateway *gatewaypool.Gateway) error {
 		cluster, err := gateway.GetAdminService().GetStatus(ctx, &jorvikv1.GetStatusRequest{})
-		r.allowsVersion1 = cluster.GetGatewayVersion() < uint32(keyspace.ClusterVersion2)
+		version = keyspace.ClusterVersion(cluster.GetGatewayVersion())
 		return err
 	})
+	return version, err
 }
 
 // completeDates adds the placed_at that a gateway of version 1 omits, so that all answers compare equal.

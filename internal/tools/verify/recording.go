@@ -15,6 +15,7 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/tools/bench"
 	"github.com/jorvik-market/jorvik/internal/tools/gatewaypool"
 )
@@ -26,6 +27,7 @@ const (
 	keysPerRequest        = 1000
 	finalRepeatCount      = 2000 // Reads that Finish repeats, on both sides of the safe point.
 	probeOrderCount       = 64
+	upgradePollInterval   = 250 * time.Millisecond
 	// snapshotLifetime is the time for which a snapshot must stay readable.
 	snapshotLifetime = 10 * time.Minute
 )
@@ -67,10 +69,13 @@ func Start(ctx context.Context, config Config) (*Recording, error) {
 		gateways.Close()
 		return nil, fmt.Errorf("creating the catalog: %w", err)
 	}
-	if err := r.readGatewayVersion(ctx); err != nil {
+	version, err := r.readGatewayVersion(ctx)
+	if err != nil {
 		gateways.Close()
 		return nil, fmt.Errorf("reading the gateway version: %w", err)
 	}
+	r.allowsVersion1 = version < keyspace.ClusterVersion2
+	r.hasVersion4.Store(version >= keyspace.ClusterVersion4)
 	r.epoch = time.Now()
 	r.watchOnce(ctx, 0, 0) // It enables hold timeouts.
 	// Sessions pick from these lists, so they must not be empty.
@@ -81,6 +86,7 @@ func Start(ctx context.Context, config Config) (*Recording, error) {
 	var sessions sync.WaitGroup
 	sessions.Go(func() { r.scheduleSessions(scheduling, &sessions) })
 	sessions.Go(func() { r.followChanges(scheduling) })
+	sessions.Go(func() { r.waitForUpgrade(scheduling) })
 	r.stopSessions = func() {
 		cancel()
 		sessions.Wait()
@@ -123,6 +129,14 @@ func (r *Recording) createCatalog(ctx context.Context) error {
 	snapshot, err := r.gateways.ReadSnapshot(ctx, &jorvikv1.ReadSnapshotRequest{})
 	r.catalogTS = snapshot.GetSnapshotTs()
 	return err
+}
+
+// waitForUpgrade enables the methods and fields of version 4 once the cluster has that version.
+func (r *Recording) waitForUpgrade(ctx context.Context) {
+	for !r.hasVersion4.Load() && gatewaypool.Sleep(ctx, upgradePollInterval) {
+		version, err := r.readGatewayVersion(ctx)
+		r.hasVersion4.Store(err == nil && version >= keyspace.ClusterVersion4)
+	}
 }
 
 func (r *Recording) scheduleSessions(ctx context.Context, sessions *sync.WaitGroup) {
@@ -186,7 +200,7 @@ func (r *Recording) Finish(ctx context.Context) (*History, error) {
 	r.stopSessions()
 	x := newIndex(r.listCalls())
 	_, err := r.invokeAll(ctx, append(listResolutions(x), r.freshReads.listSample(finalRepeatCount)...))
-	if err == nil {
+	if err == nil && r.hasVersion4.Load() {
 		_, err = r.invokeAll(ctx, r.listFinalLedgerRequests())
 	}
 	if err == nil {

@@ -35,10 +35,10 @@ var behaviors = []struct {
 	run    func(*session)
 }{
 	{158, (*session).placeWithRetries},
-	{15, (*session).revokeCoupon},
-	{5, (*session).blockAccount},
-	{40, (*session).changeHold},
-	{2, (*session).summarizeSale},
+	{15, restrictToVersion4((*session).revokeCoupon)},
+	{5, restrictToVersion4((*session).blockAccount)},
+	{40, restrictToVersion4((*session).changeHold)},
+	{2, restrictToVersion4((*session).summarizeSale)},
 	{50, (*session).placeBatch},
 	{80, (*session).placeAndRead},
 	{60, (*session).placeTwice},
@@ -55,6 +55,17 @@ var behaviors = []struct {
 	{3, (*session).readFutureSnapshot},
 	{10, (*session).listOrders},
 	{7, (*session).createExistingRow},
+}
+
+// restrictToVersion4 replaces run with an order until the cluster has version 4.
+func restrictToVersion4(run func(*session)) func(*session) {
+	return func(s *session) {
+		if s.hasVersion4.Load() {
+			run(s)
+		} else {
+			s.placeWithRetries()
+		}
+	}
 }
 
 func (s *session) run() {
@@ -152,12 +163,14 @@ func (s *session) placeWithDifferentContents() {
 		if other.Amount, other.IsFree = other.Amount+1, false; other.Lines[0].Amount != nil {
 			*other.Lines[0].Amount++
 		}
-	case 3:
-		other.Metadata = map[string]string{"channel": "other"}
 	case 1:
 		other.Lines[0].Quantity++
 	case 2:
 		other.SaleId += "-other"
+	case 3:
+		if s.hasVersion4.Load() {
+			other.Metadata = map[string]string{"channel": "other"}
+		}
 	default:
 		other.CouponCode = s.formatID("coupon", s.random.IntN(s.couponCount))
 	}
