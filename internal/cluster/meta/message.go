@@ -96,7 +96,6 @@ type reply struct {
 	Heartbeat          heartbeatReply         `json:",omitzero"`
 	Directory          directoryReply         `json:",omitzero"`
 	Status             Status                 `json:",omitzero"`
-	BalanceWaits       []string               `json:",omitzero"`
 	Recovery           recovery.Response      `json:",omitzero"`
 	CommitRecords      recovery.CommitRecords `json:",omitempty"`
 	LossTS             keyspace.Timestamp     `json:",omitzero"`

@@ -32,6 +32,8 @@ type Status struct {
 	// UnlistedBlockingErrors holds the ShardStatus.BlockingError of each shard that Shards lacks, while a range is missing.
 	// A split's child is such a shard if its leader has failed before its first heartbeat.
 	UnlistedBlockingErrors map[keyspace.ShardID]string `json:",omitzero"`
+	// BalanceWaits is placement.ListBalanceWaits. Only GetStatusWithBalance sets it.
+	BalanceWaits []string `json:",omitzero"`
 }
 
 // NodeStatus describes the current identity at one address.

@@ -15,21 +15,21 @@ const (
 	maxOpenCallsForProbes = maxOpenCalls / 4
 )
 
-// GetBalanceWaits returns placement.ListBalanceWaits of the metadata leader's present view.
-func (c *Client) GetBalanceWaits(done func([]string, error)) {
+// GetStatusWithBalance is GetStatus, and also sets Status.BalanceWaits from the same view of the metadata leader.
+func (c *Client) GetStatusWithBalance(done func(Status, error)) {
 	c.loop.Post(func() {
-		c.startCall("", request{Balance: true}, callTimeout, func(r reply, err error) { done(r.BalanceWaits, err) })
+		c.startCall("", request{Balance: true}, callTimeout, func(r reply, err error) { done(r.Status, err) })
 	})
 }
 
 func (l *leader) respondWithBalance(respond func(reply)) {
-	cluster, missingRanges := l.describeCluster(), l.listMissingRanges()
+	cluster, status := l.describeCluster(), l.getStatus()
 	l.group.Loop().Background(func() {
-		waits := placement.ListBalanceWaits(cluster)
-		if len(missingRanges) > 0 {
-			waits = append(waits, fmt.Sprintf("ranges without a shard: %d", len(missingRanges)))
+		status.BalanceWaits = placement.ListBalanceWaits(cluster)
+		if len(status.MissingRanges) > 0 {
+			status.BalanceWaits = append(status.BalanceWaits, fmt.Sprintf("ranges without a shard: %d", len(status.MissingRanges)))
 		}
-		respond(reply{BalanceWaits: waits})
+		respond(reply{Status: status})
 	}, func() {})
 }
 

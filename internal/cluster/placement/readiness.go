@@ -12,8 +12,8 @@ import (
 // healthy, and Plan has no step even without its rate limits.
 func ListBalanceWaits(cluster Cluster) []string {
 	counts, isMember := map[string]int{}, map[keyspace.Address]bool{}
-	activeNodeCount := newPlanner(cluster).activeNodeCount
-	for _, shard := range cluster.Shards {
+	p := newPlanner(cluster)
+	for _, shard := range p.shards {
 		for _, member := range shard.Replicas {
 			isMember[member.Address] = true
 		}
@@ -24,7 +24,7 @@ func ListBalanceWaits(cluster Cluster) []string {
 			counts["shards that are changing"]++
 		case len(shard.Lagging) > 0:
 			counts["shards with a replica that is behind"]++
-		case voterCount < min(GetVoterCount(shard.ID, activeNodeCount), activeNodeCount):
+		case voterCount < min(shard.expectedVoterCount, p.activeNodeCount):
 			counts["shards with too few voters"]++
 		}
 	}

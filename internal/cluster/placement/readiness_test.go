@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 )
 
 func TestGrowthIsBalancedOnlyOnceNoStepIsLeft(t *testing.T) {
@@ -50,6 +52,13 @@ func TestUnhealthyShardIsNotBalanced(t *testing.T) {
 		damage(&cluster.Shards[1])
 		require.Contains(t, ListBalanceWaits(*cluster), expected)
 	}
+}
+
+// The planner has no step for such a shard or its nodes, because the shard's leader completes the replacement.
+func TestReplacementInProgressIsNotBalanced(t *testing.T) {
+	cluster := newCluster(3, 3)
+	cluster.Shards[1].Replacement = keyspace.Replacement{IncomingID: 1, OutgoingID: 2}
+	require.Equal(t, []string{"shards that are changing: 1"}, ListBalanceWaits(*cluster))
 }
 
 func TestReplacedDeadNodeDoesNotDelayBalance(t *testing.T) {

@@ -34,15 +34,13 @@ func (g *Gateway) getStatus(request *jorvikv1.GetStatusRequest, done func(*jorvi
 func (g *Gateway) fetchStatus(request *jorvikv1.GetStatusRequest) (*jorvikv1.GetStatusResponse, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), metadataTimeout)
 	defer cancel()
-	cluster, err := awaitResult(ctx, g.metadata.GetStatus)
+	getStatus := g.metadata.GetStatus
+	if request.CheckBalance {
+		getStatus = g.metadata.GetStatusWithBalance
+	}
+	cluster, err := awaitResult(ctx, getStatus)
 	if err != nil {
 		return nil, status.ErrNoMetadataLeader
-	}
-	var balanceWaits []string
-	if request.CheckBalance { // It follows the list of nodes, so it covers every listed one.
-		if balanceWaits, err = awaitResult(ctx, g.metadata.GetBalanceWaits); err != nil {
-			return nil, status.ErrNoMetadataLeader
-		}
 	}
 	if request.ItemId != "" {
 		position := schema.GetStockPosition(request.ItemId)
@@ -66,7 +64,7 @@ func (g *Gateway) fetchStatus(request *jorvikv1.GetStatusRequest) (*jorvikv1.Get
 	}
 	status.AddWarnings(response, cluster, g.monitor.ListSuspects())
 	if request.CheckBalance {
-		status.SetBalance(response, balanceWaits)
+		status.SetBalance(response, cluster.BalanceWaits)
 	}
 	if notice := <-restoreNotices; notice != "" {
 		code := runbook.RestoreUnfinished
