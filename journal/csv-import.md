@@ -101,3 +101,13 @@ Tests: `redemption_test.go`, `TestStageFindsRedeemedCoupons`, `TestStageFindsRed
 `TestStageReadsLocalizedBooleans` tested the deleted patterns; `coupon_columns_test.go` replaces them.
 `TestKnownBugFlagUnderAnUnknownWordIsIgnored` became `TestStageListsEveryUndefinedCouponColumn`. The cases of `active`
 and `status` now use item files.
+
+## A file that ends within its last row
+
+A row with too few cells was already refused. Cutting five small coupon files at every byte showed two further cases in which a redeemed coupon
+became spendable: the file ends directly after the delimiter before a mark (`A1,`), or the code is the last column and its prefix is a
+redeemed code of the lost rows (`no,A1` from `no,A10`). In a file with a column of marks, a last row that has no line break and ends in one of those ways is now refused.
+Requiring a line break of every file was rejected, because files that are typed or built by joining lines often lack it.
+
+Of 382 generated variants of eight sample files, none was misread by an import. `coupon revoke` took a file whose header has another
+name than `coupon_code` for a list of codes, and exited with 0 after revoking nothing. It now exits with 1 if no code exists.

@@ -18,6 +18,7 @@ func TestRevokeReadsAListOrACSVFile(t *testing.T) {
 	assert.JSONEq(t, `{"row_count": 2, "revoked_count": 2, "already_redeemed": [], "not_found": []}`,
 		s.runWithInput(0, "campaign;Coupon Code\nmay;@A\nmay;@B\n", "coupon revoke - --json").stdout)
 	assert.Contains(t, s.runWithInput(1, "@C,may\n", "coupon revoke -").stderr, "nothing was revoked")
+	assert.Contains(t, s.runWithInput(1, "Code;Campaign\n@C;may\n", "coupon revoke -").stderr, "none of its codes exists")
 	assert.Contains(t, s.runWithInput(1, "", "coupon revoke -").stderr, "has no coupon code")
 	assert.Regexp(t, `revoked +true`, s.run(0, "coupon get --coupon-code @B").stdout)
 	assert.Regexp(t, `reason +coupon_revoked`, s.run(1, "order place --order-id @2 --shopper-id @alice --item @lamp --amount 1 --coupon-code @A").stdout)

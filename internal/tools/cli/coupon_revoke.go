@@ -17,7 +17,8 @@ func newRevokeCommand() *cobra.Command {
 		Short: "Permanently stop the unredeemed coupons of a file",
 		Long: `Revoke the coupons in FILE, or in standard input if FILE is "-". It has one code a line, or is a CSV
 file with the column coupon_code. The whole file is validated first, and repeating the command is safe.
-Coupons that are redeemed or do not exist are reported. --json lists them all.`,
+Coupons that are redeemed or do not exist are reported. --json lists them all.
+The exit status is 1 if none exists.`,
 		Example: "  jorvik coupon revoke leaked.csv",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -43,8 +44,12 @@ Coupons that are redeemed or do not exist are reported. --json lists them all.`,
 			return fmt.Errorf("%s: %d of %d coupons are confirmed as revoked, and repeating the command is safe:\n%w",
 				args[0], report.RevokedCount, report.RowCount, err)
 		}
-		return flags.writeEffect(cmd, report, fmt.Sprintf("revoked %d of %d coupons", report.RevokedCount, report.RowCount)+
+		err = flags.writeEffect(cmd, report, fmt.Sprintf("revoked %d of %d coupons", report.RevokedCount, report.RowCount)+
 			formatCodes(report.AlreadyRedeemed, "were already redeemed")+formatCodes(report.NotFound, "do not exist"))
+		if err == nil && int64(len(report.NotFound)) == report.RowCount {
+			err = fmt.Errorf("%s: none of its codes exists; expected one code a line, or a header with the column coupon_code", args[0])
+		}
+		return err
 	}
 	return cmd
 }

@@ -42,6 +42,6 @@ func formatSaleSummary(summary *jorvikv1.GetSaleSummaryResponse) string {
 			f.HeldUnits, f.HeldAmount, f.CapturedUnits, f.CapturedAmount, f.CancelledUnits, f.CancelledAmount,
 			f.ExpiredUnits, f.ExpiredAmount, f.ReleasedUnits, f.ReleasedAmount, f.RefundedUnits, f.RefundedAmount)
 	}
-	fmt.Fprintf(&text, "\n\nsnapshot_ts %d", summary.SnapshotTs)
+	fmt.Fprintf(&text, "\n\nEach cell is UNITS/AMOUNT.\nsnapshot_ts %d", summary.SnapshotTs)
 	return text.String()
 }

@@ -119,6 +119,19 @@ func (h *Header) parseRedemption(cells []string) (redemption Redemption, err err
 	return redemption, nil
 }
 
+// checkUnterminatedRow takes an unmarked last row without a line break, whose last cell may be truncated. A truncated
+// mark is empty or invalid, and a truncated code may be that of a redeemed coupon in the lost rows.
+func (h *Header) checkUnterminatedRow(cells []string) error {
+	lastIndex := len(cells) - 1
+	for _, column := range h.markColumns {
+		if lastIndex == h.idIndex || lastIndex == column.index && cells[lastIndex] == "" {
+			return fmt.Errorf("the file ends in column %q without a line break, so it may be truncated, and the coupon may be unusable; "+
+				"if the file is complete, end it with a line break", trimPadding(h.cells[lastIndex]))
+		}
+	}
+	return nil
+}
+
 func (h *Header) isMarkedRedeemed(cells []string) bool {
 	redemption, _ := h.parseRedemption(cells)
 	return redemption != NotRedeemed

@@ -71,3 +71,38 @@ func TestStageRefusesCouponColumnsWithoutOneMeaning(t *testing.T) {
 		assert.ErrorContains(t, err, test.expectedError, test.text)
 	}
 }
+
+func TestNoTruncationMakesARedeemedCouponSpendable(t *testing.T) {
+	for _, text := range []string{
+		"coupon_code,redeemed_by_order_id\nA10,\nA1,o-1\n",
+		"coupon_code,redeemed_by_order_id,revoked\r\nA10,,false\r\nA1,,true\r\nB,o-1,false\r\n",
+		"coupon_code; done\nA10; no\nA1; yes\nB; \"true\"\n",
+		"done,coupon_code\nno,A10\nyes,A1\n",
+		"coupon_code,done,note\nA10,,x\nA1,1,x\n",
+	} {
+		columns := CouponColumns{Ignored: []string{"note"}}
+		if strings.Contains(text, "done") {
+			columns.Redeemed = []string{"done"}
+		}
+		for length := range len(text) + 1 {
+			staged, err := Stage(t.Context(), strings.NewReader(text[:length]), columns, Coupons)
+			if err != nil {
+				require.Less(t, length, len(text)-1, "only the last line break is missing: %v", err)
+				continue
+			}
+			for _, row := range readAllRows(t, staged) {
+				assert.Equal(t, row.ID == "A10", row.Redemption == NotRedeemed, "%q", text[:length])
+			}
+			staged.Close()
+		}
+	}
+}
+
+func TestStageAcceptsALastCouponWithoutLineBreakIfNoMarkCanBeLost(t *testing.T) {
+	for _, text := range []string{"coupon_code\nA", "coupon_code,redeemed_by_order_id,revoked\nA,,false", "coupon_code,redeemed_by_order_id\rA,\r"} {
+		staged, err := Stage(t.Context(), strings.NewReader(text), CouponColumns{}, Coupons)
+		require.NoError(t, err, text)
+		assert.Equal(t, []Row{{Line: 2, ID: "A"}}, readAllRows(t, staged), text)
+		staged.Close()
+	}
+}

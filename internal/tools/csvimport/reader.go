@@ -112,6 +112,9 @@ func (r *rowReader) readRow() (Row, error) {
 		if err == nil {
 			row.Redemption, err = r.header.parseRedemption(cells)
 		}
+		if err == nil && row.Redemption == NotRedeemed && r.source.endsWithinLine(r.records.InputOffset()) {
+			err = r.header.checkUnterminatedRow(cells)
+		}
 		if err == nil {
 			err = cmp.Or(checkRestrictions(r.header.restrictionColumns, cells), checkRestrictionsAreClear(r.header.restrictionColumns, cells))
 		}
@@ -202,6 +205,9 @@ func isNotEmpty(cell string) bool { return cell != "" }
 type recordLimiter struct {
 	source    io.Reader
 	byteCount int
+	// totalByteCount and lastByte cover all reads.
+	totalByteCount int64
+	lastByte       byte
 }
 
 func (l *recordLimiter) Read(buffer []byte) (int, error) {
@@ -210,7 +216,15 @@ func (l *recordLimiter) Read(buffer []byte) (int, error) {
 	}
 	count, err := l.source.Read(buffer)
 	l.byteCount += count
+	if count > 0 {
+		l.totalByteCount, l.lastByte = l.totalByteCount+int64(count), buffer[count-1]
+	}
 	return count, err
+}
+
+// endsWithinLine reports whether the record that ends at endOffset has no line break, which only the last one may lack.
+func (l *recordLimiter) endsWithinLine(endOffset int64) bool {
+	return endOffset == l.totalByteCount && l.lastByte != '\n'
 }
 
 // newlineNormalizer converts a lone CR, the line ending of "CSV (Macintosh)", to LF.
