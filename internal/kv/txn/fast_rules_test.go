@@ -102,13 +102,25 @@ func (s *script) silenceShard(table keyspace.Table) *messageHold {
 	})
 }
 
+// holdRecoveryCommits leaves the secondaries locked after a recovery has committed the primary.
+func (s *script) holdRecoveryCommits() *messageHold {
+	return s.holdMessages(0, func(message simenv.Message) bool {
+		return message.From != scriptedAddress && containsOp(message, kv.OpCommitSecondary)
+	})
+}
+
 func TestRollbackAfterARecoveryReportsTheCommit(t *testing.T) {
 	s := newScript(t, 4)
 	s.silenceShard(valueTable)
+	recoveryCommits, abort := s.holdRecoveryCommits(), s.holdCommands(primaryTable, kv.OpAbort)
 	order := s.submitOrder(takeUnit, redeem)
 	recovered := s.inspect("order")
 	require.Equal(t, kv.StatusExists, recovered.Status)
+	abort.waitForMessage()
 	require.Zero(t, order.finishCount)
+	require.Equal(t, 2, s.countLocks())
+	abort.release()
+	recoveryCommits.release()
 	s.requireCommit(order, takeUnit, redeem)
 	require.Equal(t, recovered.CommitTS, order.CommitTS)
 }

@@ -51,11 +51,14 @@ func TestUnansweredFenceLeavesNoOtherKeyLocked(t *testing.T) {
 func TestWithdrawalAfterARecoveryKeepsTheCommit(t *testing.T) {
 	s := newScript(t, 4)
 	silence, withdrawal := s.silenceShard(primaryTable), s.holdCommands(counterTable, kv.OpWithdraw)
+	recoveryCommits := s.holdRecoveryCommits()
 	order := s.submitOrder(takeUnit, redeem)
 	require.Equal(t, kv.StatusExists, s.inspect("order").Status)
 	withdrawal.waitForMessage()
 	withdrawal.release()
 	s.RunFor(100 * time.Millisecond)
+	require.Equal(t, 2, s.countLocks())
+	recoveryCommits.release()
 	silence.release()
 	s.requireCommit(order, takeUnit, redeem)
 }
