@@ -111,6 +111,14 @@ func TestStageRefusesItemsThatMustNotBeSold(t *testing.T) {
 	})
 }
 
+func TestStageRefusesExportedAccountsThatAreBlocked(t *testing.T) {
+	checkFiles(t, []fileCase{
+		{Accounts, "shopper_id,balance,total_funded,blocked\nalice,5,5,false\nbot,9,9,true\n", `line 3: column "blocked" is "true"`},
+		{Accounts, "shopper_id,balance,total_funded,blocked\nalice,5,5,false\n", ""},
+		{Accounts, "shopper_id,balance,blocked\nalice,500,120\n", ""},
+	})
+}
+
 func TestStageRefusesUnknownWordsThatMayForbidUse(t *testing.T) {
 	for name, cells := range map[string]string{
 		"active":      "inactive|nie|expired|2030-01-01",

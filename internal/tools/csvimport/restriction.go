@@ -6,7 +6,7 @@ import (
 	"strings"
 )
 
-// restriction is a kind of column of an item file that can forbid a sale, which a new row cannot express.
+// restriction is a kind of column of an item or account file that can forbid a sale, which a new row cannot express.
 type restriction struct {
 	// namePattern matches the result of normalizeColumnName.
 	namePattern  *regexp.Regexp
@@ -19,9 +19,13 @@ type restriction struct {
 const (
 	availabilityRemedy = "a new item is on sale at once; import it with stock 0 and without that column, then use `jorvik item set-availability` and `jorvik import adjustments`"
 	inactiveRemedy     = "an imported item can be sold at once; delete the row, or the column if it does not apply"
+	blockRemedy        = "a new account can order at once; delete the row, or import it without that column and then run `jorvik account block`"
 )
 
-var restrictions = []restriction{
+// blockRestriction applies only beside Accounts.ExportColumn, because other files may mean an amount by that name.
+var blockRestriction = restriction{regexp.MustCompile(`^blocked$`), isSet, nil, blockRemedy}
+
+var itemRestrictions = []restriction{
 	{regexp.MustCompile(`^((sale)?(opens|closes|opening|closing)(at|on|date|time)?|` +
 		`(sale)?(open|close)(at|date|time)|sale(starts?|ends?)(at|on|date|time)?)(utc)?$`), isSet, nil, availabilityRemedy},
 	{regexp.MustCompile(`^(is|sale)?paused$`), isSet, nil, availabilityRemedy},
@@ -64,9 +68,15 @@ type restrictionColumn struct {
 }
 
 func findRestrictionColumns(schema Schema, headerCells []string) (columns []restrictionColumn) {
+	var restrictions []restriction
+	if schema == Items {
+		restrictions = itemRestrictions
+	} else if schema == Accounts && containsColumn(headerCells, Accounts.ExportColumn) {
+		restrictions = []restriction{blockRestriction}
+	}
 	for index, cell := range headerCells {
 		for _, kind := range restrictions {
-			if schema == Items && kind.namePattern.MatchString(normalizeColumnName(joinWords(cell))) {
+			if kind.namePattern.MatchString(normalizeColumnName(joinWords(cell))) {
 				columns = append(columns, restrictionColumn{kind, index, strings.TrimSpace(cell)})
 			}
 		}
