@@ -67,3 +67,26 @@ func TestSummaryEndsBeforeItsEntriesExceedAPage(t *testing.T) {
 	require.EqualValues(t, orderCount, total.Counts.Orders)
 	require.EqualValues(t, orderCount*lineCount, entryCount)
 }
+
+// FuzzSummary gives value to a server in a row of any kind, and to the audit as a summary.
+func FuzzSummary(f *testing.F) {
+	request := &jorvikv1.PlaceOrderRequest{ShopperId: "s", Lines: []*jorvikv1.OrderLine{{ItemId: "i", Quantity: 1, PerShopperLimit: 1}}}
+	record := schema.AppendFinalRecord(nil, kv.Row{Value: schema.AppendHeldRecord(nil, request)}, schema.StateCaptured)
+	adjustment := schema.EncodeAdjustment(schema.AdjustmentApplied, schema.TableStock, "i", -1, true)
+	summary, _ := SummarizeRows(7, []kv.Row{{Kind: kv.RowValue, Key: schema.AppendKey(nil, schema.TableOrder, "o"), Value: record}})
+	f.Add(byte(schema.TableOrder), "o", "", record)
+	f.Add(byte(schema.TableShopper), "s", string([]byte{byte(schema.TagHold), 'o'}), schema.AppendHold(nil, "s", 0, record))
+	f.Add(byte(schema.TableAdjustment), "r", "", schema.EncodeListedRecord(adjustment, 1))
+	f.Add(byte(schema.TableAdjustment), "r", string([]byte{byte(schema.TagRelease)}), schema.EncodeReturn(schema.ReturnApplied, [32]byte{}))
+	f.Add(byte(schema.TableCoupon), "c", "", summary)
+	f.Fuzz(func(t *testing.T, table byte, identifier, suffix string, value []byte) {
+		key := append(schema.AppendKey(nil, keyspace.Table(table), identifier), suffix...)
+		if !kv.IsValidKey(key) || len(key) == keyspace.PrefixSize {
+			return
+		}
+		for _, kind := range []kv.RowKind{kv.RowValue, kv.RowCounter, kv.RowFence} {
+			summarizeAll(t, []kv.Row{{Kind: kind, Key: key, Value: value, CommitTS: 1}})
+		}
+		_, _ = DecodeSummary(value, new(entryCounter))
+	})
+}

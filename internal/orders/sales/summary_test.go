@@ -103,3 +103,26 @@ func BenchmarkPage(b *testing.B) {
 		})
 	}
 }
+
+// FuzzSummary gives data to a server as an order's record, and to a gateway as the summary of a page.
+func FuzzSummary(f *testing.F) {
+	row := newRow("item", 5)
+	page, _ := summarizePage("sale", []kv.Row{row})
+	f.Add(row.Value)
+	f.Add(schema.AppendFinalRecord(nil, row, schema.StateCaptured))
+	f.Add(page)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		stored := kv.Row{Kind: kv.RowValue, Key: row.Key, Value: data, CommitTS: 1}
+		summary := NewSummary("sale", "", 2)
+		addErr := addRows(summary, stored)
+		if order, err := schema.DecodeOrderRow(stored); err == nil {
+			require.NoError(t, addErr)
+			require.Equal(t, order.SaleId, string(schema.GetSaleID(stored.Key, data)))
+			require.Equal(t, order.SaleId == "sale", len(summary.items) > 0)
+		}
+		if summary = NewSummary("sale", "", 2); summary.AddPage(data) == nil {
+			response, _, _ := summary.BuildResponse(jorvikv1.MaxMessageSize)
+			require.LessOrEqual(t, len(response.GetItems()), 2)
+		}
+	})
+}

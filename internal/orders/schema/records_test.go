@@ -54,6 +54,9 @@ func FuzzStoredValues(f *testing.F) {
 		if hold, err := DecodeHoldRow(kv.Row{Key: new(Arena).BuildHoldKey("s", "o"), Value: data}); err == nil {
 			require.Equal(t, data[0], byte(hold.State))
 		}
+		if order, hasCopy, err := DecodeOrderOfHold(kv.Row{Key: new(Arena).BuildHoldKey("s", "o"), Value: data}); err == nil {
+			require.Equal(t, hasCopy, len(order.Lines) > 0)
+		}
 		if outcome, _, err := DecodeFence("o", data); err == nil {
 			require.Equal(t, outcome.RejectReason == 0, outcome.Status == jorvikv1.OutcomeStatus_OUTCOME_STATUS_ABORTED)
 		}
