@@ -177,9 +177,20 @@ func TestHTTPWatchOfTheMostItemsWorksAndIsReserved(t *testing.T) {
 	for index := range jorvikv1.MaxBatchSize - 1 {
 		request.ItemIds = append(request.ItemIds, fmt.Sprintf("%0*d", jorvikv1.MaxIdentifierSize, index))
 	}
-	connection := f.sendRawHTTP("GET /v1/items:watch?item_ids=" + strings.Join(request.ItemIds, "&item_ids=") + " HTTP/1.1\r\nHost: localhost\r\n\r\n")
-	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
-	require.NoError(t, err)
+	var connection net.Conn
+	var response *http.Response
+	// With the race detector and without spare cores, the first read of all items can time out.
+	for deadline := time.Now().Add(waitTimeout); ; {
+		connection = f.sendRawHTTP("GET /v1/items:watch?item_ids=" + strings.Join(request.ItemIds, "&item_ids=") + " HTTP/1.1\r\nHost: localhost\r\n\r\n")
+		var err error
+		response, err = http.ReadResponse(bufio.NewReader(connection), nil)
+		require.NoError(t, err)
+		if response.StatusCode != http.StatusServiceUnavailable || time.Now().After(deadline) {
+			break
+		}
+		require.NoError(t, response.Body.Close())
+		require.NoError(t, connection.Close())
+	}
 	line, err := bufio.NewReader(response.Body).ReadString('\n')
 	require.NoError(t, err)
 	require.Contains(t, line, `"lamp"`)

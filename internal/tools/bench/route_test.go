@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -10,14 +11,20 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/jorvik-market/jorvik/internal/testkit/referencestore"
+	"github.com/jorvik-market/jorvik/internal/testkit/testruntime"
 )
 
 // The second gateway reads no order and answers no call once the measurement has begun.
 func TestOrdersAndCallsLeaveAPausedGateway(t *testing.T) {
+	// The first gateway must keep up, because the second counts as paused only by comparison with it.
+	orderRate := int64(2000)
+	if testruntime.HasRaceDetector {
+		orderRate = 400
+	}
 	var isPaused atomic.Bool
 	var pausedCallCount atomic.Int64
-	store, config := referencestore.New(), newTestConfig(t, "stock_read_rate: 1000\norder_read_rate: 0", nil)
-	config.Spec = config.Spec.Scale(2000, 2*time.Second)
+	store, config := referencestore.New(), newTestConfig(t, fmt.Sprintf("stock_read_rate: %d\norder_read_rate: 0", orderRate/2), nil)
+	config.Spec = config.Spec.Scale(float64(orderRate), 2*time.Second)
 	config.Connection.Addresses[0], _ = store.Serve(t)
 	resumed, resume := context.WithCancel(t.Context())
 	config.Connection.Addresses[1], _ = store.Serve(t,
@@ -48,8 +55,8 @@ func TestOrdersAndCallsLeaveAPausedGateway(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, report.Violations)
 	counts := report.Summary.Counts
-	require.EqualValues(t, 4000, counts.Committed)
+	require.EqualValues(t, 2*orderRate, counts.Committed)
 	require.Positive(t, counts.RetriedUnknown, "the paused gateway's orders are sent again")
 	require.Less(t, counts.RetriedUnknown, counts.Scheduled/10)
-	require.Less(t, pausedCallCount.Load(), int64(2000/10))
+	require.Less(t, pausedCallCount.Load(), orderRate/10, "a tenth of the calls")
 }
