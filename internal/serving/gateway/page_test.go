@@ -129,3 +129,20 @@ func TestStatusPageStates(t *testing.T) {
 	content = page.waitForContent(`data-source="cluster" class="stale"`)
 	require.Regexp(t, `cluster figures ([4-9]|\d\d)\.\d s old`, content)
 }
+
+func TestStatusPageGivesAnUnavailableClusterOneLine(t *testing.T) {
+	t.Parallel()
+	backend := new(pageBackend)
+	// The backend fails each read of the hot item.
+	backend.traffic.Store(new(`{"hot_items": [{"item_id": "lamp"}], "samples": []}`))
+	backend.setStatus(t, &jorvikv1.GetStatusResponse{})
+	server := httptest.NewServer(backend)
+	t.Cleanup(server.Close)
+	page := startBrowser(t)
+	page.runAction(chromedp.Navigate(server.URL))
+	page.waitForContent(">degraded<", "The item figures are unavailable")
+
+	backend.status.Store(new("invalid JSON"))
+	content := page.waitForContent(">unavailable<", "The cluster figures are unavailable")
+	require.NotContains(t, content, "The item figures")
+}

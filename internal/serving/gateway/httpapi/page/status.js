@@ -181,7 +181,6 @@ async function refreshCluster() {
   getElement("lock-count").textContent = formatCount(cluster.lock_count);
   getElement("oldest-lock").textContent = cluster.lock_count === "0" ? "–" : formatMilliseconds(Number(cluster.oldest_lock_age_ms));
 
-  getElement("upgrade-note").textContent = cluster.upgrade_blockers.join(" · ");
   const getMetadataRole = ({ address }) => (address === cluster.meta_leader ? "leader" : cluster.meta_voters.includes(address) ? "voter" : "");
   renderTable("nodes", nodes.toSorted((a, b) => a.live - b.live), [
     ["Address", (node) => node.address],
@@ -241,10 +240,12 @@ function chooseState(warnings) {
 
 function renderResults() {
   if (isTokenRefused) return;
-  const warnings = Object.values(sources).flatMap((source) => source.result?.warnings ?? []);
+  // The warning of an unavailable cluster also explains why its items cannot be read.
+  const { traffic, item, cluster } = sources;
+  const warnings = (cluster.result?.isAvailable ? [traffic, item, cluster] : [traffic, cluster]).flatMap((source) => source.result?.warnings ?? []);
   renderHealth(chooseState(warnings), warnings);
   const formatAge = ({ figuresAt }) => (figuresAt === null ? "unavailable" : `${(getElapsed(figuresAt) / 1000).toFixed(1)} s old`);
-  getElement("age").textContent = `cluster figures ${formatAge(sources.cluster)} · traffic figures ${formatAge(sources.traffic)}`;
+  getElement("age").textContent = `cluster figures ${formatAge(cluster)} · traffic figures ${formatAge(traffic)}`;
   for (const element of document.querySelectorAll("[data-source]")) element.classList.toggle("stale", isStale(sources[element.dataset.source]));
 }
 
