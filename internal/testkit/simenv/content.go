@@ -1,6 +1,9 @@
 package simenv
 
-import "slices"
+import (
+	"bytes"
+	"slices"
+)
 
 const (
 	pageSize = 4096
@@ -8,11 +11,17 @@ const (
 	sectorSize = 512
 )
 
-type page [pageSize]byte
+type sector [sectorSize]byte
 
-var zeroPage page
+// page points to its sectors, so that a short write copies only those that it changes.
+type page [pageSize / sectorSize]*sector
 
-// content is the data of a file. Pages are immutable, so copies of a disk share them.
+var (
+	zeroSector sector
+	zeroPage   = page(slices.Repeat([]*sector{&zeroSector}, len(page{})))
+)
+
+// content is the data of a file. Pages and sectors are immutable, so copies of a disk share them.
 type content struct {
 	pages []*page
 	size  int
@@ -24,7 +33,7 @@ func (c content) read(buffer []byte, offset int) (count int) {
 	buffer = buffer[:max(0, min(len(buffer), c.size-offset))]
 	for count < len(buffer) {
 		position := offset + count
-		count += copy(buffer[count:], c.pages[position/pageSize][position%pageSize:])
+		count += copy(buffer[count:], c.pages[position/pageSize][position%pageSize/sectorSize][position%sectorSize:])
 	}
 	return count
 }
@@ -37,17 +46,30 @@ func (c *content) write(data []byte, offset int) {
 	}
 	for len(data) > 0 {
 		written := *c.pages[offset/pageSize]
-		count := copy(written[offset%pageSize:], data)
 		c.pages[offset/pageSize] = &written
-		data, offset = data[count:], offset+count
+		for index := offset % pageSize / sectorSize; index < len(written) && len(data) > 0; index++ {
+			count := min(sectorSize-offset%sectorSize, len(data))
+			written[index] = written[index].overwrite(data[:count], offset%sectorSize)
+			data, offset = data[count:], offset+count
+		}
 	}
+}
+
+// overwrite returns a sector that has data at offset. It is s if s has that already, as when a new file is filled with zeros.
+func (s *sector) overwrite(data []byte, offset int) *sector {
+	if bytes.Equal(s[offset:offset+len(data)], data) {
+		return s
+	}
+	written := *s
+	copy(written[offset:], data)
+	return &written
 }
 
 // truncate zeroes the rest of the last page, which a later write may expose.
 func (c *content) truncate(size int) {
 	if size < c.size {
 		pageCount := (size + pageSize - 1) / pageSize
-		c.write(zeroPage[:pageCount*pageSize-size], size)
+		c.write(make([]byte, pageCount*pageSize-size), size)
 		c.pages, c.size = c.pages[:pageCount], size
 	}
 }
@@ -61,8 +83,8 @@ func (c *content) copySectors(newer content, survives func() bool) {
 		}
 		for start := 0; start < pageSize && index*pageSize+start < newer.size; start += sectorSize {
 			if survives() {
-				end := min(start+sectorSize, newer.size-index*pageSize)
-				c.write(source[start:end], index*pageSize+start)
+				size := min(sectorSize, newer.size-index*pageSize-start)
+				c.write(source[start/sectorSize][:size], index*pageSize+start)
 			}
 		}
 	}
