@@ -71,7 +71,7 @@ type ChangeWindow struct {
 
 // ChangeVisitor takes a change whose slices are valid during the call. Once it has
 // returned false, the reader returns after the changes of the current cell.
-type ChangeVisitor func(*kv.Change) (hasRoom bool)
+type ChangeVisitor func(*kv.Change) (hasCapacity bool)
 
 // ChangeReader reads a window of State as it was when the ChangeReader was made. It may block on the
 // disk, and runs on any goroutine. Its stored and its buffered changes are disjoint.
@@ -80,9 +80,9 @@ type ChangeReader struct {
 	buffers [2]records
 	view    storage.View
 
-	visit   ChangeVisitor
-	hasRoom bool
-	change  kv.Change
+	visit       ChangeVisitor
+	hasCapacity bool
+	change      kv.Change
 	// lastKey and lastVersion are those of the last stored cell that was read.
 	lastKey     []byte
 	lastVersion uint64
@@ -110,11 +110,11 @@ func (r *ChangeReader) Close() { r.view.Release() }
 
 // ReadBuffered visits the next changes that no checkpoint holds, in no order.
 func (r *ChangeReader) ReadBuffered(visit ChangeVisitor) (isFinished bool, err error) {
-	r.visit, r.hasRoom = visit, true
+	r.visit, r.hasCapacity = visit, true
 	for i := range r.buffers {
 		buffer := &r.buffers[i]
 		for index, location := range buffer.locators {
-			if !r.hasRoom {
+			if !r.hasCapacity {
 				buffer.locators = buffer.locators[index:]
 				return false, nil
 			}
@@ -134,7 +134,7 @@ func (r *ChangeReader) ReadBuffered(visit ChangeVisitor) (isFinished bool, err e
 
 // ReadStored visits the next changes in the store, sorted by key.
 func (r *ChangeReader) ReadStored(visit ChangeVisitor) (isFinished bool, err error) {
-	r.visit, r.hasRoom, isFinished = visit, true, true
+	r.visit, r.hasCapacity, isFinished = visit, true, true
 	start, isResuming := r.Keys.Start.Key(), r.lastKey != nil
 	if isResuming {
 		start = bytes.Clone(r.lastKey)
@@ -144,7 +144,7 @@ func (r *ChangeReader) ReadStored(visit ChangeVisitor) (isFinished bool, err err
 		if isResuming = isResuming && isSameKey && cell.Version >= r.lastVersion; isResuming {
 			return true
 		}
-		if !r.hasRoom {
+		if !r.hasCapacity {
 			isFinished = false
 			return false
 		}
@@ -237,6 +237,6 @@ func (r *ChangeReader) emit(key []byte, kind kv.ChangeKind, timestamp keyspace.T
 	if timestamp <= r.UntilTS && (timestamp > r.AfterTS || r.AfterTS == 0) {
 		change := &r.change
 		change.Key, change.Kind, change.Timestamp, change.Value, change.Amount = key, kind, timestamp, value, amount
-		r.hasRoom = r.visit(change) && r.hasRoom
+		r.hasCapacity = r.visit(change) && r.hasCapacity
 	}
 }

@@ -68,7 +68,7 @@ type expiryUsage struct {
 	queuedBytes int
 }
 
-func (u *expiryUsage) hasRoom(batchSize int) bool {
+func (u *expiryUsage) hasCapacity(batchSize int) bool {
 	return int(u.openKeyCount.Load()) < maxOpenExpiryBatches*batchSize && u.retainedKeyCount < maxRetainedExpiryBatches*batchSize
 }
 
@@ -132,7 +132,7 @@ func (e *shardExpiry) startDueBatches(usage *expiryUsage) {
 	share := float64(e.keys.End-e.keys.Start) / float64(schema.TableOrder.Range().End-schema.TableOrder.Range().Start)
 	rate, now := max(share*tableExpiryRate, minShardExpiryRate), e.runtime.Now()
 	batchSize, dueBy := e.limitScanRows(int(rate*expiryBatchInterval.Seconds())), e.estimateTimestamp(now-e.tickedAt)
-	for index := 0; index < len(e.slots) && e.slots[index].dueAt <= dueBy && e.nextBatchAt <= now && usage.hasRoom(batchSize); {
+	for index := 0; index < len(e.slots) && e.slots[index].dueAt <= dueBy && e.nextBatchAt <= now && usage.hasCapacity(batchSize); {
 		if slot := e.slots[index]; len(slot.keys) == 0 || slot.usage != usage {
 			index++
 		} else {

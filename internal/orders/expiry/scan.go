@@ -190,8 +190,8 @@ func (e *shardExpiry) moveHorizon() {
 		return
 	}
 	horizon := keyspace.NewTimestamp(e.now.Time().Add(2 * lead))
-	needsLoad, hasRoom := e.nextExpiry <= horizon, e.firstTries.queuedBytes <= maxQueuedKeyBytes/2
-	if needsLoad && !hasRoom && e.horizon > e.now {
+	needsLoad, hasCapacity := e.nextExpiry <= horizon, e.firstTries.queuedBytes <= maxQueuedKeyBytes/2
+	if needsLoad && !hasCapacity && e.horizon > e.now {
 		return // A load would soon lower the horizon again.
 	}
 	if e.horizon = horizon; e.firstTries.queuedBytes <= e.getLongLeadLimit()/2 {
