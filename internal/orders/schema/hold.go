@@ -52,12 +52,13 @@ func parseHoldRow(row kv.Row) (hold storedHold, err error) {
 	return hold, nil
 }
 
-// buildRecord returns nil if the hold has no copy.
-func (h *storedHold) buildRecord() []byte {
+// appendRecord appends nothing if the hold has no copy.
+func (h *storedHold) appendRecord(buffer []byte) []byte {
 	if len(h.recordStart) == 0 {
-		return nil
+		return buffer
 	}
-	return slices.Concat(h.recordStart, h.shopperID, h.recordEnd)
+	buffer = slices.Grow(buffer, len(h.recordStart)+len(h.shopperID)+len(h.recordEnd))
+	return append(append(append(buffer, h.recordStart...), h.shopperID...), h.recordEnd...)
 }
 
 // DecodeHoldRow decodes a row with TagHold.

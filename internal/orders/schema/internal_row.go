@@ -2,7 +2,6 @@ package schema
 
 import (
 	"bytes"
-	"math"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
@@ -42,7 +41,7 @@ func VisitInternalRow(row kv.Row, visitor InternalRowVisitor) error {
 	case table == TableOrder || table == TableCoupon:
 	case tag == TagHold:
 		hold, err := parseHoldRow(row)
-		if record := hold.buildRecord(); record != nil {
+		if record := hold.appendRecord(nil); record != nil {
 			visitor.VisitCopiedRecord(table, decodeOrderID(suffix), row.CommitTS, record)
 		}
 		return err
@@ -85,44 +84,4 @@ func visitRequestRecord(row kv.Row, visitor InternalRowVisitor) error {
 		visitor.VisitAdjustment(TableShopper, entry.ShopperId, entry.Delta, false)
 	}
 	return nil
-}
-
-// IsStorableRow reports whether row's key is one that calls can reach, and whether they can
-// decode what it holds. That excludes the markers, which would open a partly restored cluster.
-func IsStorableRow(row kv.Row) bool {
-	table := keyspace.Table(row.Key[0])
-	stored, tag, _ := SplitKey(row.Key)
-	identifier := string(stored)
-	if table == TableOrder {
-		identifier = decodeOrderID(stored)
-	}
-	untaggedKey := AppendKey(nil, table, identifier)
-	if findIdentifierDefect(identifier) != "" || !bytes.HasPrefix(row.Key, untaggedKey) ||
-		tag == TagNone && len(row.Key) != len(untaggedKey) {
-		return false
-	}
-	var err error
-	isLedger := table == TableStock || table == TableShopper
-	switch {
-	case table == TableOrder && row.Kind == kv.RowFence:
-		_, _, err = DecodeFence(identifier, row.Value)
-	case table == TableOrder && row.Kind == kv.RowValue:
-		_, err = DecodeOrderRow(row)
-	case isLedger && tag == TagInitial && row.Kind == kv.RowValue:
-		_, err = DecodeInitial(identifier, row.Value)
-	case table == TableShopper && tag == TagHold && row.Kind == kv.RowValue:
-		_, _, err = DecodeOrderOfHold(row)
-	case isLedger && row.Kind == kv.RowCounter && tag == TagNone:
-		_, err = DecodeAvailability(identifier, row.Value)
-		return err == nil && (row.Counter >= 0 || table == TableStock && row.Counter > math.MinInt64)
-	case isLedger && row.Kind == kv.RowCounter:
-		return len(row.Value) == 0 && (tag == TagAdjusted || row.Counter >= 0 && tag == TagPurchased && table == TableShopper)
-	case table == TableAdjustment && tag == TagEntry && row.Kind == kv.RowValue:
-		_, err = decodeEntryRow(row)
-	case table == TableAdjustment:
-		return row.Kind != kv.RowCounter && (tag == TagNone || (tag == TagRefund || tag == TagRelease) && len(row.Key) == len(untaggedKey)+1)
-	default:
-		return tag == TagNone && table == TableCoupon && row.Kind == kv.RowValue
-	}
-	return err == nil
 }

@@ -14,6 +14,7 @@ import (
 const (
 	packedMarker = 0x1f
 	uuidTextSize = 36
+	hexDigits    = "0123456789abcdef"
 )
 
 // uuidByteOffsets has the offset in a UUID's text of each byte's two digits.
@@ -24,7 +25,7 @@ const invalidDigit = 0xff
 
 var digitValues = func() (values [256]byte) {
 	for character := range values {
-		values[character] = byte(strings.IndexByte("0123456789abcdef", byte(character)))
+		values[character] = byte(strings.IndexByte(hexDigits, byte(character)))
 	}
 	return values
 }()
@@ -51,8 +52,26 @@ func GetOrderID(key []byte) string { return decodeOrderID(key[keyspace.PrefixSiz
 
 // decodeOrderID reverses appendOrderID.
 func decodeOrderID(stored []byte) string {
-	if len(stored) == 1+len(uuid.UUID{}) && stored[0] == packedMarker {
-		return uuid.UUID(stored[1:]).String()
+	var buffer [uuidTextSize]byte
+	if isPacked(stored) {
+		stored = appendDecodedOrderID(buffer[:0], stored)
 	}
 	return string(stored)
+}
+
+func isPacked(stored []byte) bool {
+	return len(stored) == 1+len(uuid.UUID{}) && stored[0] == packedMarker
+}
+
+// appendDecodedOrderID appends the result of decodeOrderID.
+func appendDecodedOrderID(buffer, stored []byte) []byte {
+	if !isPacked(stored) {
+		return append(buffer, stored...)
+	}
+	text := [uuidTextSize]byte{8: '-', 13: '-', 18: '-', 23: '-'}
+	for index, packed := range uuid.UUID(stored[1:]) {
+		offset := uuidByteOffsets[index]
+		text[offset], text[offset+1] = hexDigits[packed>>4], hexDigits[packed&0xf]
+	}
+	return append(buffer, text[:]...)
 }
