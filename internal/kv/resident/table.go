@@ -58,9 +58,11 @@ func NewTable(keys keyspace.Range, budget *Budget) *Table {
 	return t
 }
 
-func (t *Table) getSegment(key []byte) *segment {
-	return &t.segments[uint64(keyspace.GetPosition(key))>>t.shift-t.firstSegment]
+func (t *Table) getSegmentIndex(key []byte) uint64 {
+	return uint64(keyspace.GetPosition(key))>>t.shift - t.firstSegment
 }
+
+func (t *Table) getSegment(key []byte) *segment { return &t.segments[t.getSegmentIndex(key)] }
 
 // probe is the state of a lookup that is being prefetched.
 type probe struct {
@@ -111,8 +113,21 @@ func (t *Table) Put(key, value []byte) {
 		}
 		s.removeEntry(key, owner, index, t.budget)
 	}
-	if isSmall {
-		s.addEntry(key, value, t.budget)
+	if !isSmall {
+		return
+	}
+	if len(s.buckets) == 0 {
+		t.allocateSegment(t.getSegmentIndex(key))
+	}
+	s.addEntry(key, value, t.budget)
+}
+
+// allocateSegment sizes an empty segment for as many entries as the previous one has. Positions are uniform, so a
+// load or a restore, whose keys ascend, then copies no entry. Growth in steps would copy each about five times.
+func (t *Table) allocateSegment(index uint64) {
+	if s := &t.segments[index]; index > 0 && !t.budget.IsSpent() {
+		// With nine tenths it is as full as the mean segment that has grown.
+		s.replace(s.copyEntries(nil, t.segments[index-1].usedUnitCount*9/10, t.budget), t.budget)
 	}
 }
 

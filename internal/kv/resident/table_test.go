@@ -167,3 +167,26 @@ func BenchmarkUpdate(b *testing.B) {
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*groupSize), "ns/key")
 	b.ReportMetric(float64(budget.GetUsedBytes())/keyCount, "bytes/key")
 }
+
+func TestAscendingKeysGrowOnlyTheFirstSegmentInSteps(t *testing.T) {
+	keys := make([][]byte, 200_000)
+	for number := range keys {
+		keys[number] = makeKey(number)
+	}
+	fillTable := func() (allocationCount float64, usedBytes int64) {
+		allocationCount = testing.AllocsPerRun(1, func() {
+			budget := NewBudget(256 << 20)
+			table := NewTable(testTable.Range(), budget)
+			for _, key := range keys {
+				table.Put(key, []byte("value"))
+			}
+			usedBytes = budget.GetUsedBytes()
+		})
+		return allocationCount, usedBytes
+	}
+	unsortedCount, unsortedBytes := fillTable()
+	slices.SortFunc(keys, bytes.Compare)
+	sortedCount, sortedBytes := fillTable()
+	require.Less(t, sortedCount, unsortedCount/5)
+	require.InEpsilon(t, unsortedBytes, sortedBytes, 0.1)
+}
