@@ -146,7 +146,7 @@ func (e *Evaluator) evaluateWithoutLocking(row *Row, command *kv.Command, now ti
 	case kv.OpFence:
 		return e.fence(row, command.StartTS, command.Value)
 	case kv.OpRestore:
-		return e.restore(row, command.Value)
+		return kv.Reply{Status: e.restore(row, command.Value)}
 	default:
 		if row.hasFastLock() {
 			return kv.Reply{Status: MustWait}

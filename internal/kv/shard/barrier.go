@@ -24,6 +24,7 @@ const (
 	// An entry exceeds it by at most one command's effects, or one group of a list's.
 	maxEntrySize = 4 << 20
 	// An entry with more than maxInlineLockCount locks is packed off the loop, of whose time that takes a quarter.
+	// So is one that has reached targetEntrySize with other effects, as in a restore.
 	maxInlineLockCount = 2048
 )
 
@@ -147,7 +148,7 @@ func (l *leader) submitRounds() {
 	for len(l.unsubmitted) > 0 {
 		switch entry := l.unsubmitted[0].entry; {
 		case entry == nil:
-		case entry.GetLockCount() <= maxInlineLockCount:
+		case entry.GetLockCount() <= maxInlineLockCount && entry.GetSize() < targetEntrySize:
 			l.compressed = mvcc.EncodeProposal(l.compressed, entry)
 		default:
 			pathPackedOffLoop.Record()

@@ -1,8 +1,9 @@
 package shard
 
 import (
+	"math/bits"
+
 	"github.com/jorvik-market/jorvik/internal/base/flow"
-	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/wire"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/kv/mvcc"
@@ -20,45 +21,17 @@ func (l *leader) startRestoreList(r *request) {
 	l.machine.loop.After(restoreDelay, func() { l.run(func() { l.restoreListed(&delayed) }) })
 }
 
-// restoreListed evaluates an OpRestore for each row that r lists. The reply has the indexes of the rows that need
-// a command of their own: those of another shard, and those that need the disk, wait for a lock or are malformed.
+// restoreListed evaluates an OpRestore for each row that r lists. The reply has the indexes of the rows that need a command of their own.
 func (l *leader) restoreListed(r *request) {
 	if l.isBackedUp() {
 		return // The router sends it again.
 	}
-	var group [mvcc.GroupSize]kv.Command
-	var commands [mvcc.GroupSize]*kv.Command
-	var hashes [mvcc.GroupSize]uint64
 	var skippedIndexes []byte
-	for reader, firstIndex := wire.NewReader(r.Value), 0; reader.Len() > 0; firstIndex += len(group) {
-		count := 0
-		for ; count < len(group) && reader.Len() > 0; count++ {
-			command := &group[count]
-			command.Op, commands[count] = kv.OpRestore, command
-			command.Key, command.Value = kv.ReadListedRow(&reader)
-		}
-		l.evaluator.Prefetch(commands[:count], &hashes)
-		for index, command := range commands[:count] {
-			if !l.tryRestore(command, hashes[index]) {
-				skippedIndexes = wire.AppendUvarint(skippedIndexes, firstIndex+index)
-			}
+	for reader, firstIndex := wire.NewReader(r.Value), 0; reader.Len() > 0; firstIndex += mvcc.GroupSize {
+		for mask := l.evaluator.RestoreListed(&reader); mask != 0; mask &= mask - 1 {
+			skippedIndexes = wire.AppendUvarint(skippedIndexes, firstIndex+bits.TrailingZeros64(mask))
 		}
 		l.limitEntrySize()
 	}
 	l.reply(r, &kv.Reply{Status: kv.StatusOK, Value: skippedIndexes})
-}
-
-// tryRestore reports whether the key of command exists afterwards.
-func (l *leader) tryRestore(command *kv.Command, keyHash uint64) bool {
-	if !l.machine.keys.Contains(keyspace.GetPosition(command.Key)) {
-		return false
-	}
-	row := l.evaluator.PinHashed(command.Key, keyHash)
-	defer l.evaluator.Unpin(row)
-	if l.evaluator.NeedsHistory(row, command) {
-		return false
-	}
-	var reply kv.Reply
-	l.evaluator.Evaluate(row, command, l.now, &reply)
-	return reply.Status == kv.StatusOK || reply.Status == kv.StatusExists
 }
