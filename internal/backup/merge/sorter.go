@@ -12,12 +12,16 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/backup/archive"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/prefetch"
 	"github.com/jorvik-market/jorvik/internal/base/wire"
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
 
 // blocksPerRun sizes the unit in which a run is read back. A merge of that many runs needs the memory of one.
 const blocksPerRun = 512
+
+// typicalRecordSize is how much of a record is prefetched.
+const typicalRecordSize = 128
 
 // ErrInconsistent reports records that no cluster can have written.
 var ErrInconsistent = errors.New("the records are inconsistent")
@@ -58,6 +62,9 @@ func (s *Sorter) Add(records []byte, window archive.Window) error {
 				return err
 			}
 		}
+		if s.records == nil {
+			s.records = make([]byte, 0, s.RunBytes+s.RunBytes/blocksPerRun) // Growth would copy each record several times.
+		}
 		s.entries = append(s.entries, uint64(position)<<32|uint64(len(s.records)))
 		s.records = append(s.records, records[start:len(records)-reader.Len()]...)
 	}
@@ -69,32 +76,35 @@ func (s *Sorter) readEntry(entry uint64, change *kv.Change) {
 	archive.ReadRecord(&reader, change)
 }
 
-// sortEntries compares keys only among the entries of one position.
-func (s *Sorter) sortEntries() {
+// generateSortedEntries sorts the entries of a position by key just before it yields them, while their records are in the CPU cache.
+func (s *Sorter) generateSortedEntries(yield func(entry uint64) bool) {
 	slices.Sort(s.entries)
 	var a, b kv.Change
-	for rest := s.entries; len(rest) > 0; {
-		count := 1
-		for count < len(rest) && rest[count]>>32 == rest[0]>>32 {
-			count++
+	for start, end := 0, 0; start < len(s.entries); start = end {
+		for ; end < len(s.entries) && s.entries[end]>>32 == s.entries[start]>>32; end++ {
+			record := s.records[uint32(s.entries[min(end+prefetch.GroupSize, len(s.entries)-1)]):]
+			prefetch.Bytes(record[:min(len(record), typicalRecordSize)])
 		}
-		slices.SortFunc(rest[:count], func(entryA, entryB uint64) int {
+		slices.SortFunc(s.entries[start:end], func(entryA, entryB uint64) int {
 			s.readEntry(entryA, &a)
 			s.readEntry(entryB, &b)
 			return cmp.Or(bytes.Compare(a.Key, b.Key), cmp.Compare(entryA, entryB))
 		})
-		rest = rest[count:]
+		for _, entry := range s.entries[start:end] {
+			if !yield(entry) {
+				return
+			}
+		}
 	}
 }
 
 // drain passes the sum of each key to addBlock, in order and in blocks that it may keep.
 func (s *Sorter) drain(addBlock func([]byte) error) error {
-	s.sortEntries()
 	blockSize := s.RunBytes / blocksPerRun
 	var block, key []byte
 	var sum keySum
 	var change kv.Change
-	for _, entry := range s.entries {
+	for entry := range s.generateSortedEntries {
 		if s.readEntry(entry, &change); !bytes.Equal(key, change.Key) {
 			if block, sum, key = sum.appendRecords(block), (keySum{}), change.Key; len(block) > blockSize {
 				if err := addBlock(block); err != nil {
