@@ -76,6 +76,9 @@ func (h *Host) scheduleCheckpoints() {
 		}
 	}
 	writeBufferBytes.Set(float64(h.bufferedBytes.Load()))
+	if h.diskSpaceWait.isWaiting {
+		return
+	}
 	// The other half of the budget absorbs the checkpoints in progress.
 	isOverBudget := func() bool { return waitingBytes > h.config.WriteBufferBytes/2 }
 	if isOverBudget() {

@@ -46,8 +46,12 @@ func (r *replica) handleStoreFailure(err error) {
 		return
 	}
 	pathStoreFailure.Record()
-	r.logger.Error("store operation failed; restarting the replica from its checkpoint", "error", err)
-	r.host.storeFailureEndTick.Store(r.host.clock.GetTick() + r.host.clock.CountTicks(3*r.config.FailureTimeout))
+	r.host.recordStoreFailure()
+	if bufferedBytes := r.host.bufferedBytes.Load(); storage.IsDiskFull(err) {
+		r.host.loop.Post(func() { r.host.awaitDiskSpace(fmt.Errorf("shard %d: %w", r.shard, err), bufferedBytes) })
+	} else {
+		r.logger.Error("store operation failed; restarting the replica from its checkpoint", "error", err)
+	}
 	r.stopRaft(phaseLoading)
 	r.loop.After(delay, r.reopen)
 }

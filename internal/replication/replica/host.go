@@ -53,6 +53,7 @@ type Host struct {
 	supervisor      supervisor
 	peerWatch       peerWatch
 	scrubber        scrubber
+	diskSpaceWait   diskSpaceWait
 	unsplit         unsplitRanges
 	commitRecords   commitRecordCache
 	healthView      atomic.Pointer[health.View]
