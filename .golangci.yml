@@ -41,9 +41,6 @@ linters:
       # Tests have tables, literal inputs and the source text of mutations.
       - linters: [gocyclo, lll]
         path: '_test\.go$'
-      # It has one case for each kind of row.
-      - linters: [gocyclo]
-        text: IsStorableRow
 
 formatters:
   enable:

@@ -29,16 +29,23 @@ var rowCheckerPool = sync.Pool{New: func() any { return new(rowChecker) }}
 // aliasString returns a string that is valid until data changes.
 func aliasString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
 
-func (c *rowChecker) isStorable(row *kv.Row) bool {
-	table := keyspace.Table(row.Key[0])
-	stored, tag, _ := SplitKey(row.Key)
-	identifier := aliasString(stored)
+// parseKey reports whether key has a valid identifier, in the form that calls give it. It leaves the untagged key in c.key.
+func (c *rowChecker) parseKey(key []byte) (identifier string, tag KeyTag, isValid bool) {
+	table := keyspace.Table(key[0])
+	stored, tag, _ := SplitKey(key)
 	if table == TableOrder {
 		c.orderID = appendDecodedOrderID(c.orderID[:0], stored)
-		identifier = aliasString(c.orderID)
+		stored = c.orderID
 	}
+	identifier = aliasString(stored)
 	c.key = AppendKey(c.key[:0], table, identifier)
-	if findIdentifierDefect(identifier) != "" || !bytes.HasPrefix(row.Key, c.key) || tag == TagNone && len(row.Key) != len(c.key) {
+	return identifier, tag, findIdentifierDefect(identifier) == "" && bytes.HasPrefix(key, c.key) && (tag != TagNone || len(key) == len(c.key))
+}
+
+func (c *rowChecker) isStorable(row *kv.Row) bool {
+	table := keyspace.Table(row.Key[0])
+	identifier, tag, isValid := c.parseKey(row.Key)
+	if !isValid {
 		return false
 	}
 	var err error
@@ -52,11 +59,8 @@ func (c *rowChecker) isStorable(row *kv.Row) bool {
 		_, err = DecodeInitial(identifier, row.Value)
 	case table == TableShopper && tag == TagHold && row.Kind == kv.RowValue:
 		err = c.checkHold(row)
-	case isLedger && row.Kind == kv.RowCounter && tag == TagNone:
-		_, err = DecodeAvailability(identifier, row.Value)
-		return err == nil && (row.Counter >= 0 || table == TableStock && row.Counter > math.MinInt64)
 	case isLedger && row.Kind == kv.RowCounter:
-		return len(row.Value) == 0 && (tag == TagAdjusted || row.Counter >= 0 && tag == TagPurchased && table == TableShopper)
+		return isStorableCounter(row, identifier, tag)
 	case table == TableAdjustment && tag == TagEntry && row.Kind == kv.RowValue:
 		_, err = decodeEntryRow(*row)
 	case table == TableAdjustment:
@@ -65,6 +69,16 @@ func (c *rowChecker) isStorable(row *kv.Row) bool {
 		return tag == TagNone && table == TableCoupon && row.Kind == kv.RowValue
 	}
 	return err == nil
+}
+
+// isStorableCounter takes a counter of TableStock or TableShopper.
+func isStorableCounter(row *kv.Row, identifier string, tag KeyTag) bool {
+	table := keyspace.Table(row.Key[0])
+	if tag != TagNone {
+		return len(row.Value) == 0 && (tag == TagAdjusted || row.Counter >= 0 && tag == TagPurchased && table == TableShopper)
+	}
+	_, err := DecodeAvailability(identifier, row.Value)
+	return err == nil && (row.Counter >= 0 || table == TableStock && row.Counter > math.MinInt64)
 }
 
 // checkHold fails if DecodeOrderOfHold would.
