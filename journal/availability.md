@@ -33,3 +33,18 @@ Only the last option was built.
 - **Watchers share one read every 100 ms,** and not that cache, because a response needs one snapshot for all its items. A watcher registers anew
   for each read, so there is no subscription to clean up.
 - **A response lists every item,** and not only the changed ones. A page can then replace its state, and a reconnection needs no special case.
+
+## Gates at f0241de2
+
+An item's availability is the *gate* of its stock counter, and a block is a paused gate of a balance, so an order needs no further key for them. Only a placement's decrement,
+which is 0 for a free order, obeys the gate, also in a check and before it would wait. The code is in `mvcc/gate.go` and `shard/push.go`.
+
+- A change takes an exclusive lock on the counter, is classic (S16), and counts as the counter's last commit (S19). While it waits
+  for the locks in place, younger prewrites treat it as a lock. Older ones pass it, which avoids a cycle of waits.
+- The leader judges an order at the highest of its `start_ts`, that last commit and the commit floor. No `commit_ts` can be below that.
+- `start_ts` may be 200 ms old, and any timestamp trails the clocks by the delay of their readings, up to 2 s. So before it rejects
+  an order as too early, or accepts one whose `start_ts` is within 2.2 s of
+  `closes_at`, the leader raises its commit floor to a timestamp that it requested after the prewrite arrived. That adds two round trips.
+  A check before an order's first attempt has no `start_ts`, and takes them for any `closes_at`.
+- While `opens_at` or `closes_at` lies between that timestamp and the leader's own clock, the leader requests further timestamps.
+  Its clock thus only delays a decision, and is ignored if it is over 2 s ahead.

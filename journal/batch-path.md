@@ -154,3 +154,30 @@ No stage is large, and each of those changes is worth 1 to 4 µs. We know no way
 
 `SetGate` gained an expected value on main while this step was being written, and the new encoding sent one only for `CompareAndPut`. Concurrent changes of
 availability then overwrote each other. A gateway test, the simulation and the independent check each found it before the commit reached main.
+
+## What kept an order cheap at f0241de2
+
+| Choice | Effect |
+|---|---|
+| Orders share messages, entries, fsyncs and timestamp requests, but each is its own transaction. | A slow shard delays only the orders that touch it. Gathering grows with load and with the number of servers; an idle cluster adds none. |
+| A busy server's shards start their rounds together, and a write waits up to 0.5 ms until their loops are idle. | They share packets and fsyncs: a third fewer packets. |
+| From 200,000 commands a second, a server starts rounds only every 6 ms. | A round costs the same whatever it carries. Orders wait about 3 ms longer. |
+| The transport copies a message once, into a reused buffer, and writes many with one system call. | Senders reuse their buffers too, and bytes are checksummed while they are in the CPU cache. |
+| The coordinator is a state machine in as few loops as the load needs. | No goroutine, timer or context per order, and large messages. |
+| A stream's orders stay encoded, and their results are encoded as they arrive. A shard's requests have consecutive slots, and share one *section* per flush. | No allocation per order, and a flush visits no request. |
+| A batch of captures sends its lookups in one task, and each transaction starts on the loop that got the reply. | No hand-off per capture. |
+| The leader evaluates, and followers apply its effects, many entries at a time. | A rule is evaluated once, not three times. |
+| The balance's lock also writes the hold. | An order locks four keys. |
+| A mutation is encoded once, by the gateway. | The same bytes go into the command, the log entry and a checkpoint's locks. |
+| Locks live only in memory and in the Raft log, in consecutive slots. One command commits all of a flush's locks on a shard, by slot. | A lock never reaches the store, a value is logged once, and a commit looks up no key. |
+| Committed data is appended to a buffer without pointers, and stored as sorted runs. | No random insert, and little for the Go collector to scan. |
+| A counter is a few integers in the leader's memory. Its deltas are stored per `commit_ts`, packed per checkpoint. | One hot item costs less than many cold ones. |
+| Commands are handled in groups of 32, whose memory is prefetched. | Their cache misses overlap. |
+| Raft entries are compressed, and stored cells omit the bytes that they share. | A third fewer bytes reach the disk. |
+| Routes are cached, and `start_ts` is prefetched. | The metadata group is asked once per batch, beside the prewrites. |
+| A process's calls share requests to the oracle, whose replies say how often it may ask. | Many gateways share 16,000 requests a second. Servers share 4,000, and each gets at least 20. |
+
+The leader's view includes its own uncommitted entries. That is safe because it exists only between
+the moment when the whole log has applied and the first event that could drop a proposal; evaluation
+and proposal share one loop and one term; a key is pinned in the view before it is read from disk;
+and no reply leaves before its barrier (S5).

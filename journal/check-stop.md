@@ -40,3 +40,13 @@ the survey, 4.5 s in all (`go test ./test/fault -run TestCheckStop -v`, loopback
 The metadata group may forget IDs that it gave out. Skipping the IDs that servers report misses silent
 servers and splits that are still in a log. A forced recovery that may lose commits raises the term by
 2^20, so a new ID is also at least the leader's term. That needs no stored state; the price is gaps in the IDs.
+
+## The conditions at f0241de2
+
+`check-stop` asks the servers and the shards' leaders for their present state. It exits with 0 only if:
+
+- every shard, and the metadata group, has a leader that a quorum has just confirmed;
+- each group with a replica on that server keeps a majority of its voters, also if its stopping learners were promoted, and is not changing its members;
+- every other voter of those groups answers, is ready, has caught up, has no known damage and has a working link to each running voter;
+- a round trip between any two remaining voters of a group takes less than 500 ms, which the command measures for about a second;
+- for several servers, no decommission has voters left to move.

@@ -37,7 +37,7 @@ each recovery of a data shard. Orders need that leader anyway.
 | The model's `upgrade` cases, `UpgradedVoterAwaitsNoLearnerBesideAReleasedServer`, `VoterAwaitsNoLearnerAtClusterVersion1` | Deleted | No server of 71cff9e runs beside this release. |
 
 Four tests show faults that no rule can detect on three servers. They are renamed from `TestKnownBug` to `TestLimit` with the same steps and assertions,
-and [docs/fault-model.md](../docs/fault-model.md) has their proofs.
+and [Guarantees](../docs/guarantees.md#faults-that-cannot-be-detected) has their proofs.
 
 ## Runs
 

@@ -73,3 +73,15 @@ Real processes with TLS, in private network and mount namespaces, one run each o
 
 Removing any one of the dialer's check, the acceptor's check, the wait before 71cff9e peers and the
 survey's correction fails a test.
+
+## Addresses at f0241de2
+
+A server's IP address may change if `--advertise` is a name. Every connection checks that it has reached the server that advertises
+that name, and otherwise resolves it again. A slow nameserver delays a new connection, and fails none.
+
+An entry of `--join` may be any name of one or several servers, whose advertised addresses must be reachable too. Each of its IP addresses
+counts as one server, and a name that has not resolved for 5 s as a silent one.
+
+A server accepts a peer only once dialing the peer's `--advertise` has reached that very process. It need not reach itself, as behind NAT.
+So a restarted server or a replaced disk joins at once, and a second process with a running server's address exits without disturbing it.
+If that server is paused, the second process stays unready until it resumes.

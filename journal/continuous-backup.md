@@ -53,7 +53,7 @@ The held history is the overwritten versions and deltas, which are at most about
 A range's changes are sorted in memory and summed by key, with runs in an unlinked temporary file beyond 4 objects' worth, and merged with the base's sorted objects as they stream.
 Summing in the runs keeps a hot counter from filling a partition, which ruled out partitioning by hash. Replaying objects one by one would need idempotent deltas, and would write every version.
 Rows go through `Coordinator.Restore`, which leaves existing keys alone, so a repeated or late task is harmless. Receipts for ranges are markers in the cluster, and the resumption needs nothing else.
-[docs/backup.md](../docs/backup.md#restore) lists the checks.
+[docs/backup.md](../docs/backup.md#restoring) lists the checks.
 
 The first merger took `io.EOF` for the end of a source. A broken HTTP connection wraps the same error, and would have cut a base short in silence. Sources now return a flag.
 
@@ -65,7 +65,7 @@ Seals now count as the metadata group's periodic entries do. The first version p
 ## Measurements
 
 Three servers, a gateway and the generator on 4 cores of a shared machine whose load average was 40 to 80, built with `-pgo=off`, with encryption and a directory on the servers' disk.
-[docs/backup.md](../docs/backup.md#cost) has the commands and the rates of a base and a restore.
+[docs/backup.md](#measured-cost) has the commands and the rates of a base and a restore.
 
 | `zipf` at 60,000/s for 25 s | Without | With a backup |
 |---|---|---|
@@ -105,3 +105,36 @@ crashes and an interruption, and gives the restored lists to the history's check
 A new SeaweedFS takes one write and then delays the next for 15 s, which first looked like a hang in `backup start`.
 
 Changed tests: `TestReceiptsOfShuffledRowsAreCompleteOnlyWithTheLastCall` in `orders/restore` calls `scanReceipts`, which replaced `readReceipts`. In `test/fault`, `checkHistory` returns the history.
+
+## Measured cost
+
+These figures are from three servers that share 4 cores of a busy AMD EPYC virtual machine, with encryption. SeaweedFS ran on the same cores. None is from separate machines.
+
+```sh
+jorvik cluster up --dir data --server-flag=--memory=4GiB
+jorvik bench --prefix p --load-only --rate 1000 --duration 10s --accounts 2000000 --history-orders 8000000   # for the base and the restore
+jorvik bench --workload zipf --accounts 1000000 --rate 60000 --duration 25s                                 # for the changes
+```
+
+| Work | Time | CPU of all servers | A server with 4 cores, calculated |
+|---|---|---|---|
+| Base of 28 million rows, 1.3 GB, to a directory | 5.9 s | 14 to 16 s | 330 to 370 MB/s |
+| The same to SeaweedFS | 14 s | 19 s | 270 MB/s |
+| Restore from either, which gives each server all 1.3 GB | 25 to 33 s | 92 to 108 s | 140 to 170 MB/s |
+| Changes of 60,000 placements/s | Lag of 1 to 4 s | 2 µs an order, 6% | |
+
+At 35,000 placements/s on those cores, p99 was 61 to 105 ms without a backup, and 83 to 167 ms with one to the servers' own disk.
+
+## The steps at f0241de2
+
+The metadata leader takes a timestamp T every 3 s. A second later it *seals* each shard: it waits until every attempt up to T has settled there, and
+logs that. Any replica that has applied the seal can then read the *window* of changes between the last timestamp and T, from its write buffer and
+from the blocks of its store that are recent enough. It writes them itself. Once every range has its objects, the leader writes the window's manifest, and T is recoverable.
+
+A restore divides the tables into ranges. One server adds up the base and the changes of each, and writes the rows through the shards' Raft logs.
+
+| When | Checked |
+|---|---|
+| Before any row is written | The header; an unbroken chain of manifests from a base to the time; each manifest's checksum and backup ID; each object's presence and size; the identity |
+| By the server that reads an object | Its SHA-256 digest; the order of its records; each row, as for a file |
+| Before the cluster opens | A receipt for every range of every table |

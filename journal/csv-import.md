@@ -111,3 +111,28 @@ Requiring a line break of every file was rejected, because files that are typed 
 
 Of 382 generated variants of eight sample files, none was misread by an import. `coupon revoke` took a file whose header has another
 name than `coupon_code` for a list of codes, and exited with 0 after revoking nothing. It now exits with 1 if no code exists.
+
+## The rejected forms and their reasons at f0241de2
+
+| Cell or row | Why |
+|---|---|
+| `1,000`, `1.000` | The separator marks thousands in some locales, and decimals in others. |
+| `1E+03`, `1.23457E+11` | Digits are missing, so the number may have been rounded. |
+| Money with decimals: `19.99`, `20.0` | It suggests major units. |
+| The same ID with different values | Neither can be preferred. |
+| The same ID and value, with different other columns | `W-1,Leeds,50` and `W-1,York,50` could mean 50 or 100. |
+| An ID such as `1.23457E+11`, `#N/A` or `Total` | A spreadsheet rounded it, or it is not data. If it is the real ID, put an apostrophe first: `'Total`. |
+| A footer such as `Total units,12` or `(3 rows)` | It has a summary's wording, and is the last row, holds the sum of the rows above, or is in a coupon file. An apostrophe makes it an ID. |
+| A last row with the sum of three or more rows, and the only ID with a space or without a digit | It is probably a total in other words. If it is data, move it up. |
+| An ID with a no-break space, a soft hyphen, a direction mark, another invisible character or U+FFFD | It would look like another ID. An apostrophe keeps it as it is. Joiners and variation selectors are accepted beside other scripts and emoji. |
+| Any other ID that starts with an apostrophe: `'AB-1` | It may be a text marker. Write `AB-1`, or `''AB-1` for the ID `'AB-1`. |
+| UTF-16 that ends within a character, or has an unpaired surrogate or U+FFFD | The file is damaged. |
+| An ID that is empty, over 128 bytes, or has a control character | The store does not accept it. |
+| A quoted cell of several lines that contains a row, or whose first and last lines are rows without the quotes | Stray quotes have probably enclosed other rows. If the file has no spaces after its delimiters, `Via Roma, 12, Milano, IT` is no row, unless it has exactly the header's cells. |
+| More cells than the header has | A delimiter is probably not quoted, as in `lamp,1,500,`. Further empty cells are accepted unless a thousands separator, a decimal comma or an earlier column of text may explain them, or the other rows lack them. |
+| A line above the header that looks like a row | The header was probably sorted with the rows. |
+| An item with a value under `opens_at`, `closes_at` or `paused` | It would be on sale at once. Import it with stock 0, run `item set-availability`, and import adjustments. |
+| An item that is marked as off, as by `active` `no` or the `status` `disabled` or `expired` | It could be sold. |
+| An item with an unknown word under `active`, `enabled`, `status`, `product_status` and the like | It may mean off. Known are true flags, also localized ones such as `WAHR`, and words such as `active` and `in stock`. `state` may have any unknown word. |
+
+IDs are text: `00123` and `123` are different. Format the column as text before a spreadsheet drops zeros.

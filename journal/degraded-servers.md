@@ -69,7 +69,7 @@ New faults, chosen after version 3, with a healthy p99 of 34 ms:
 | A server is stopped for 100 ms of every 300 | **62** | Found after 4 s. The share of late ticks that leads to a suspicion is now a seventh, not a fifth. |
 | A disk writes 2 MiB/s | **134** | Found in a second. Then a second server of the same shards was late too, and their commits needed it. |
 
-[docs/degraded.md](../docs/degraded.md#measurements) has the last runs, at d250a38. They precede the rule for overload in [flow-control.md](flow-control.md),
+[Measurements](#measurements) has the last runs, at d250a38. They precede the rule for overload in [flow-control.md](flow-control.md),
 which I had missed: I tested false moves at a high rate, but not at saturation, where the servers were condemned in turn and the throughput halved.
 
 Busy cores are the remaining miss: 52 ms against a healthy 20, and 32 against 35 in an earlier run. Such a server was found after 3 s once and after 13 s once. A probe is answered
@@ -118,3 +118,116 @@ has passed. The Go client used to wait for a draining stream's slowest order bef
 
 In the code, a complaint is now a `Suspicion`, the judge a `Classifier`, a verdict a `Degradation`, probation `Backoff`, and a
 detour a `relayRoute`. The tests with those words in their names changed only their names.
+
+## The rules and their measurements at f0241de2
+
+### Detection
+
+A gateway with work probes every server, ten times a second or 250 probes a second in all. A server probes the peers of
+its busy shards, and any server that leaves its requests unanswered. An idle cluster sends no probes, except for `node check-stop`.
+
+One rule decides: **a server is judged only by delay that its own work does not explain.** So neither overload nor a hot shard moves a leadership.
+A probe shares the connection that carries the work. A server's **delay** is the sum of:
+
+| Term | Measured as | Why load does not raise it |
+|---|---|---|
+| Network and disk | The least of the last five probes' round trips, plus the lower quartile of the last twenty reports of the server's slowest disk operation: a write to the Raft log, a read of a store, or what a checkpoint's or merge's operation takes beyond 5 s | A burst of work delays some probes, and a slow link or disk all of them. A merge or a backup may slow a disk for 1.5 s. |
+| Lost packets | 5 ms for each percent of TCP segments that either end has retransmitted, on Linux | |
+| Stolen CPU | Twice the server's **CPU stall**: the longest lateness of a 20 ms timer that recurs in five of the last twelve quarter-seconds (`jorvik_cpu_stall_seconds`) | The CPU time per core that the process used meanwhile is subtracted. |
+
+A server is **late** above twice the baseline plus 10 ms, or while one probe takes eight times that. The baseline is the delay that a third of the servers exceed, so a
+cluster that is slow everywhere has no late server. A server becomes a **suspect** after 0.7 s of lateness, or later if it is late for
+over a seventh of the time. It stays one until it has been timely for 5 s, or restarts.
+
+A server that has used 60% of its cores in two of the last six quarter-seconds is **busy**. It is late only after a second of silence, because its delay would follow its leaderships.
+
+Each probe carries its sender's suspects, at most a third of the servers. A server is **degraded** if most gateways
+name it, or at least two of its peers and most of them. Each server decides that for itself, without the metadata leader.
+
+### Reactions
+
+| Finding | Reaction | Shown by |
+|---|---|---|
+| A server is degraded | It hands each leadership, the oracle's too, to the caught-up follower with the shortest CPU stall. After 300 ms its followers replace it without its help, and they vote for it last. Its replicas stay. | `status`; `jorvik_degraded` |
+| Its followers are busy, or lack the CPU for its leaderships | It keeps them, unless it is silent. | `status` |
+| The other voters are overloaded | Placement gives leaderships back to servers in backoff. | `status` |
+| A leader is degraded while it sends a snapshot, and its predecessor has been degraded since it handed over | It keeps that shard until the snapshot ends. The snapshot may be the cause, and would start again under every leader. | `status` |
+| It has recovered | It is in **backoff** for 20 s, and each relapse doubles that, up to 10 minutes. Meanwhile it gets a leadership only from a server that has failed or is silent, or under overload, so none can circle among slow servers. | `jorvik_degradations_total` |
+| A suspect is timely through another server | That server relays the requests to its shards, its oracle and the metadata group, for gateways and for lock settlement. Raft's messages are never relayed. | `status`; `jorvik_relayed_link` |
+| Two members of a shard cannot reach each other | A member that reaches both leads it, and no voter is demoted. A link to a server counts as broken only from 5 s after that server's restart. | `status` |
+| A suspect's connection delivers nothing for 3 s | It is replaced, whatever TCP says. | `jorvik_transport_disconnects_total` |
+| A server sends heartbeats but receives no replies | It is not live. | `status` |
+
+The status page shows the same warnings as `status`. Of the gateways' links, they cover only those of the gateway that is
+asked; the [alerts](../deploy/alerts.yml) cover all.
+
+### Capacity
+
+A slow server goes without leaderships only while the other voters have the CPU to lead its shards. A shard's **load** is the sum of its live voters'
+CPU use, each in percent of its cores over 3 s. Moving leaderships among those voters hardly changes the sum, so no move causes its own reversal.
+A voter is **fit** if it can lead, and is neither degraded nor in backoff.
+
+| Fit voters | A slow leader hands over below a load of | Placement evens out the leaderships from a load of |
+|---|---|---|
+| None or one | 55 | 69 |
+| Two | 145 | 182 |
+
+- Between the two limits, slowness moves nothing.
+- No slow leader hands over to a follower that uses 60% of its cores. Only this condition applies to the oracle.
+- Placement includes a server that is still degraded only if most of the shard's voters are, because every commit then waits for one anyway. It never includes a silent one.
+- A server that has failed, is silent or has a disk fault is replaced at any load.
+
+### Stolen CPU in a large cluster
+
+From 48 nodes on, only a third of them lead. Placement prefers those whose hosts have withheld the least CPU in about the last 10 s (`jorvik_stolen_cpu_ratio`, from `/proc/stat`).
+A leadership moves if its node has lost 1.5 times as much as another voter's, plus 5 points. A voter of the metadata group is replaced by that rule if it is also worse than most nodes.
+
+### Measurements
+
+Nine servers in three zones, two gateways and a load generator, each a virtual machine with 4 cores, and a
+round trip of 3 ms. Each fault lasted about 13 s in one of two runs, whose healthy p99 was 26 and 20 ms. Neither command found a wrong answer.
+
+```sh
+jorvik bench --interface client --rate 30000 --duration 165s --json > report.json &
+jorvik verify --rate 100 --duration 167s
+jorvik bench merge report.json --window START-END    # from the first whole second that is 3 s into the fault
+```
+
+The goal is no refusal from then on, and a p99 at most 10 ms or a quarter above the healthy one.
+
+| Fault | Healthy p99 | p99 in the fault | Slowest answer before that |
+|---|---|---|---|
+| One server's packets are 30 ms late | 26 ms | 23 ms | 0.2 s |
+| The same for the oracle's leader | 26 | 30 | 0.3 |
+| One server loses 10% of its packets | 26 | 32 | 0.4 |
+| 1% | 20 | 21 | none; p99.9 stays at 205 ms |
+| One server's link carries 20 Mbit/s | 26 | 28 | 0.9 |
+| One server's disk does 150 operations a second | 26 | 29 | 0.2 |
+| The gateways cannot reach one server | 26 | 26 | 1.0 |
+| The gateways cannot reach the oracle's leader | 20 | 19 | 0.9 |
+| One gateway's packets are 30 ms late | 26 | 23 | 0.1 |
+| One gateway cannot reach the servers | 26 | 22 | 654 orders needed a retry |
+| Two servers cannot reach each other | 20 | 23 | 0.2 |
+| A zone is cut off | 20 | 21 | 1.1 |
+| One server is stopped for 100 ms of every 300 | 20 | 21 | 0.2 |
+| Eight other processes keep one server's cores busy | 20 | **52, a miss** | none |
+
+No other order was refused.
+
+Without an injected fault, ten minutes at `--rate 150000` on those machines had a p99 of 49 ms and refused nothing. Two servers
+lost their leaderships, five times in all and for 10 to 30 s each. That misses the goal of at most one server.
+
+The probes have no measurable cost. On one machine with 32 cores, `bench/run.sh -- --rate 250000 --duration 20s` had a p99 of
+14.4 to 15.4 ms with them and 14.4 to 17.8 ms without, in three runs each, and no leadership moved.
+
+### Limits
+
+- A server keeps leading if it is slower by less than about 15 ms, or if its CPU stall is less than about 6 ms above twice the baseline's.
+- A busy server keeps leading behind a slow link or disk.
+- Under load, a second slow server among a shard's voters keeps its share of the leaderships until the first one's backoff ends.
+- The limits of the load are estimates from one run on virtual machines with 4 cores, and their effect has been tested only in simulation. The load omits CPU that a host steals.
+- A server in backoff delays the splits of its shards, also while it leads.
+- A new leader has empty caches: no follower reads ahead for it.
+- A shard with a degraded replica commits at the pace of the slower of its other two.
+- Servers in a zone that is far from most gateways count as degraded, and lead nothing.
+- The only gateway with work is a majority by itself.

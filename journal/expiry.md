@@ -68,3 +68,21 @@ and ran on up to 150 seeds:
 | The cursor passes queued orders | 31 of 83 |
 
 In the first run nothing expired at all: simulated gateways had never opened the cluster, so the servers waited for a restore that could still come.
+
+## The steps at f0241de2
+
+A placement writes no further key: the timeout is in the order's record. The leader of each order shard that has pending holds runs this, in `internal/orders/expiry`:
+
+| Step | Does |
+|---|---|
+| Follow | Every 200 ms, reads the changed orders that fall due before a *horizon*, as the change feed does. It queues the held ones, also after an extension, and removes those that were captured or cancelled. |
+| Load | Moves the horizon on: by 10 s at first, and by up to 5 minutes while the queue has room. It reads stored orders only if one may fall due in between. The store skips the blocks whose deadlines have all passed. |
+| Expire | Reads each due order again, and commits a classic transaction on the condition that its record is unchanged. It drops a key that an extension has made early. A failure is retried after 500 ms, behind the first tries of other holds. |
+| Record | Every 5 s, raises the shard's replicated *expiry cursor*, below which no order is held. A new leader, or a split's child, starts there. |
+
+A scan that takes long divides its range, into up to 8 parallel parts. The scans are ordinary snapshot reads, so no order can commit behind a cursor. A shard's queue holds at most 32 MiB of keys, whatever the timeout,
+and 8 MiB of retries. For deadlines beyond the next load, a server's shards share 64 MiB. A further scan finds the retries that did not fit.
+Nothing runs in a shard without pending holds, or before a restore has finished.
+
+A capture knows its `commit_ts` once it holds its locks. If that is too late, its gateway or a recovery rolls it back. The gateway then reads the order, because another capture may have committed in time.
+A late capture of a restored hold also decrements a counter, whose gate the resumption closes. Until then the scans skip restored holds, and keep the cursor below them.

@@ -61,3 +61,9 @@ Three servers, a gateway and the generator on four vCPUs of a busy machine. The 
 - **The flood's first two seconds are unchanged.** Its first refusal takes one, and its queue drains in the next. Limiting earlier would refuse a sale's opening burst.
 - **A gateway protects only its own callers.** A flood through a gateway without light callers still fills the shards.
 - A peak over 250 ms counted bursts of answers, so the limit ended and returned every three seconds. It is now over one second.
+
+## The rule for a flood at f0241de2
+
+A caller *floods* if it has been refused, and sends 1.25 times as many orders as it ever got answered in a second. While the orders of a caller with less than
+a quarter of its bytes take over 20 ms, the gateway refuses more of the flood, down to about a third of that peak. This acts about two seconds after a flood
+begins. Each gateway counts by itself, so a flood through other gateways can still delay orders by 150 ms in each shard. A maximum rate prevents both delays.

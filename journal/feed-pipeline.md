@@ -52,3 +52,17 @@ We took 90 servers to mean 90 order shards, and so blamed the steps of 32 first.
 - The two tests of resume tokens now drive a watch against mock shards, instead of setting its fields.
 - The simulation's consumers move to a new stream after any response with a token, not only after those that left no row unsent.
 - Two mutations have new source text, and weaken the same rules.
+
+## The rules at f0241de2
+
+A gateway starts a *pass* every 50 ms: it takes a snapshot, and scans every order shard in parallel for the versions between the previous pass's snapshot
+and this one. These are ordinary reads, so they wait for the locks that may commit below the snapshot, and make later
+ones commit above it. A shard visits only the end of its write buffer, and the stored blocks whose time bound is above the cursor.
+
+| Subject | Rule |
+|---|---|
+| Order | Up to six passes overlap. Rows are sent as their shards answer, but only those of the oldest pass, whose snapshot then becomes `resolved_ts`. |
+| Memory | A stream has a window of 4 MiB for the rows that it has requested and not yet sent. While the window delays the consumer, it grows to 32 MiB, within a sixteenth of the gateway's pool. |
+| Catching up | A pass may read 10 s of changes at once, and 4 s more in each second, whatever the load. Beyond that it yields to orders, as an export does. So does a pass from the cursor 0. |
+| Garbage collection | If it overtakes a slow pass, the pass continues at a newer snapshot, and resolves the first. The later passes start again. |
+| An unavailable order shard | The feed does not advance: a stream waits, and then ends with `UNAVAILABLE`. |

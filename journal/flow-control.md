@@ -108,3 +108,27 @@ cause is that a stream carries 128 KiB per round trip at a budget below 8 GiB, s
 - When the bottleneck moves between a server's shards, a window leaves the overloaded state and queues for a second again. With seed 11 the
   trace of rejections fails on that: its median refusal takes 516 ms. Holding the state for a second, as the inbox does, was not tried.
 - The floors of many loops admit about 2 s of backlog before the first late answer arrives. The second in which its commits drain has few outcomes.
+
+## The rules at f0241de2
+
+Each coordinator loop has a *window* for every shard, and for every key with waiters. It allows as many open
+commands as that shard answered in the last 150 ms, or twice what that key answered in the last second, plus a floor that shrinks while answers take 450 ms.
+So a cart counts by its keys, and the backlog does not grow with the number of gateways. An order starts once all
+its windows are open. Until then it queues at one of them, and delays no order that avoids that shard or key.
+
+| State of a window | When | An order that needs it |
+|---|---|---|
+| Open | Below its limit | Starts. |
+| Full | At its limit, or the leader is silent | Queues for up to 1 s. |
+| Overloaded | Its queue has timed out or overflowed, until half of the window is free | Is refused at once. |
+| Stalled | No leader has answered for 450 ms more | Queues for up to 2 s. After the failover, newer orders pass it, and it is refused 3 s after its arrival. |
+
+| Other resource | Rule |
+|---|---|
+| A coordinator loop's CPU | Replies come before new orders. If new ones keep arriving faster than every loop takes them, the gateway refuses the excess before it builds their transactions. |
+| A contended key | An item that is selling has no waiters. Any other key's waiters count against its own window, and are refused after 3 s. Restocks pass them. An item's queue waits up to 3 s for it to sell out, and is then rejected behind the newer orders. The time beyond 1 s in that queue counts against an order's 3 s. |
+| Several callers | Each queue and inbox has a lane for each token or connection, and serves the lanes in turns of 64 keys. An overloaded window refuses at once only the callers whose own lanes have timed out or overflowed. |
+| Imports | They fill at most half of a window. |
+| Scans of 2,048 rows or more | Each loop runs 1 to 32. It halves that number when an eighth of its orders take 16 ms and twice as long as the fastest, and raises it only while at most 1% do. |
+| Resends, probes and aborts | They wait longer while a shard has a backlog, which they would lengthen. |
+| A leader's memory | It drops prewrites above 64 MiB of unapplied entries, and the gateway sends them again. |

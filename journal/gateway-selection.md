@@ -64,3 +64,21 @@ and `bench` sends stale reads every 2 ms. At the latencies of 90 servers that le
 | That, and a pause of 1 ms after each write of a gateway to a connection with 16 open calls | 79; 76 | 74; 71 | 68,210; 66,697 | 7.4; 8.4 |
 
 The pause was not kept. It saved no CPU, also not for 30,000 unary orders a second (61 and 59 µs against 54 and 59), and added 1 to 3 ms.
+
+## The rule at f0241de2
+
+The Go and TypeScript clients and `jorvik bench` keep three gateways **active**, or one for every 512 open requests, and send each request to the less loaded of two.
+The others are standbys. Each gets one request in 500 as a probe, and all together at most one in 64.
+
+Each gateway also has a **share**, which is updated every 50 ms from the latency of orders, or of other calls in a client without orders.
+A request is late above 1.5 times the median gateway's mean latency plus 10 ms, and an order is also late if it gets an error.
+
+| A gateway's requests | Its share |
+|---|---|
+| Are late twice as often as the others', plus 2%, in two intervals | Halves in each such interval, down to 1/500, which still shows a recovery. |
+| Are not | Grows by a tenth. |
+| Are orders, and get no result within that limit | Is zero until one arrives. |
+| Are orders, and get only errors, or nothing for 375 ms | Is zero for 7 s, or until 2% of the others' orders get errors. Orders that are already there wait for their answer. |
+
+Below a share of 1/8, a gateway gets only the kind of request that is measured. A standby with twice the share of an active gateway replaces it, and every 10 s one with an equal share does. Clients choose among equals at random.
+So a gateway that has lost CPU keeps at most the load that it can serve, and many clients settle without moving as a herd. A slow cluster changes no share.

@@ -119,3 +119,27 @@ waits for it, and so do the orders for the last units.
 Escrow locks with the adaptive timeout: the only option that commits the offered rate on one item and
 sells exactly the stock. Its cost is that a reader waits for every earlier lock on the counter. With 1%
 abandoned on `hot` there is nearly always an orphan among them, so a stock read takes a lock timeout.
+
+## Lock timeouts and queues at f0241de2
+
+A request that is blocked waits at the shard. For 250 ms after a settled read, every lock of the shard counts as blocking. Once the lock is older than the lock timeout, the
+leader asks the lock's primary, and then commits or removes it for all waiters. Locks that block no
+one are swept after 3 s, and a fast primary lock after its hold timeout, if that is shorter, but not before 500 ms.
+
+- The lock timeout follows the recent healthy lock lifetimes on that shard. For a classic lock it is twice their 99th percentile. For a fast lock it is 1.25 times
+  their 90th, because a recovery commits a live attempt that has all its locks (S24). It is at least 20 ms and at most 3 s, and keeps its value for 6 s without samples.
+  A read of a key waits for a classic lock at most 1.5 times the fast timeout, doubled for each retry. A scan of a range waits the fast timeout and as long again, up to 40 ms more.
+  The minimum doubles with each retry of an order, but only once for yielding to older ones. An attempt that waited while it had locks is not a sample, or the timeout would raise itself.
+- While reads meet locks, a fast lock is also settled once it is *overtaken*: its coordinator has committed a younger lock of that shard, and 99% of the healthy locks
+  are overtaken by less. A coordinator that is only slow overtakes nothing. A blocked read of one key allows 8 such settlements,
+  and a scan or a settled read 256 (`shard/overtaken_locks.go`).
+- An order's priority is its first `start_ts`, plus 2 s × (1 − 1/n) for n items, because a small cart is likelier to complete. Queues are in that order, and every waiter is evaluated
+  after a settlement, so one that fits passes one that does not.
+- An attempt that meets an older order's lock releases its own, and checks its other keys. Only if they
+  pass does it wait for that key alone, and then take the rest. It repeats the checks every 100 ms while it waits. So an
+  order that fails any rule leaves the queue to the others. The oldest order never yields, so there is no deadlock.
+- A classic decrement that fits beside the older locks keeps its own, and waits for the younger ones.
+- A classic attempt whose primary leaves its prewrite unanswered for 400 ms releases its locks, and waits up to 3 s for the primary alone.
+  Adjustments, blocks and changes of availability lock their primary first, unless they have yielded at another key, because no order needs its shard.
+- A rollback removes the attempt's queued prewrites. One also follows a failed prewrite that was resent, whose copy could still wait. A waiter whose gateway has been silent for 2.5 s
+  is dropped.

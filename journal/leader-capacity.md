@@ -25,7 +25,7 @@ The fault is that a handover never asked whether the successor had the CPU, and 
 
 ## The rule
 
-A slow server goes without leaderships only while the fit voters have the CPU to lead without it ([limits](../docs/degraded.md#capacity)).
+A slow server goes without leaderships only while the fit voters have the CPU to lead without it ([limits](degraded-servers.md#capacity)).
 The handover, the eviction and placement all use `health.LeaderLoad`. Only the last option was built.
 
 | Option | Verdict |

@@ -84,3 +84,26 @@ work kept the load average at 120 to 150, so these runs can show only a large ch
 |---|---|---|---|---|
 | `-benchtime 2500x`, old first | 1.6, 1.6, 1.6, 1.7 | 2.1, 2.9, 1.8, 1.8 | 9.9, 11, 9.9, 16 | 12, 17, 11, 8.5 |
 | `-benchtime 4000x`, new first | 1.3, 1.6, 1.8, 2.0, 2.0 | 1.6, 1.5, 1.6, 1.9, 2.4 | 8.2, 11, 11, 10, 10 | 13, 9.3, 10, 9.8, 18 |
+
+## The result of each kind of damage at f0241de2
+
+| Damage on one server | Result |
+|---|---|
+| A store: flipped bits, zeroed blocks, a truncated or missing file | That replica stops, and is rebuilt from its peers. |
+| A store's directory, file or block in the wrong place, or from another server | The same. It is never sent to a peer. |
+| A read error | The replica restarts. If the error lasts, it is rebuilt. |
+| Raft log records that checkpoints cover | No effect, if the log has a summary after them. |
+| Other Raft log records | The replicas that needed them are rebuilt. |
+| The Raft log is truncated, its end is zeroed or damaged, or both copies in its `END` file are lost | The server's replicas are rebuilt. A cluster's only server refuses to start until an operator accepts the loss. |
+| The Raft log and its `END` file both return to an earlier state | It counts as an old disk, and the replicas catch up before they vote. |
+| A Raft log file that cannot be written | The log continues in another file. |
+| The data directory or a file of the Raft log is deleted, moved or hidden by a mount, or no log file can be written for 10 s | The server exits, and names the file and the remedy. A full disk is not damage: the server hands over its leaderships and retries. |
+| `identity.json`, a missing Raft log, or another server's | The server refuses to start, and names the file and the remedy. |
+
+| Damage on several of a shard's servers | Result | Test |
+|---|---|---|
+| One store and the live records of two logs are intact | The shard recovers by itself. | `TestCorruptBlocksOnTwoServersAreRepaired`, `TestCorruptCheckpointedLogRecordsStopNoServer` |
+| A commit is left only in the log of a replica with a corrupt store | An intact replica copies that log. If it cannot, the shard waits until an operator accepts the loss. | `TestDamagedLogAndManifestChangeNoOutcome` |
+| Only a replaced disk has an intact store | Once it returns, the shard continues from it and the damaged replicas' logs. If those are truncated, an operator must accept the loss. | `TestReturnedDiskContinuesFromTheDamagedLogs` |
+| No store is intact | The shard is unavailable, says so, and deletes nothing. | `TestCorruptBlocksOnEveryServerDeleteNothing` |
+| Two or all logs have lost live records | That is two faulty disks. Where the damage is detected, the shard waits until an operator accepts the loss, and then continues from the newest entries before the damage. Old copies of both logs leave no trace on the servers, and can lose the last commits. | `TestAcceptedLossContinuesAfterEveryLogHasLostItsEnd` |

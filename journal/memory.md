@@ -89,3 +89,43 @@ peaks were 948 MiB in the gateway (`amplified-replies`) and 950 in a server (`pa
 
 On a busy machine its orders' p99 seemed to have risen from 1 s at 838b2c3 to 2 to 4 s. Four alternating runs of 15 s on an idle 32-core VM
 gave 210, 88, 78 and 83 ms for 838b2c3, and 80, 82, 82 and 78 ms for 542c948.
+
+## A gateway's limits at f0241de2
+
+A gateway stays within `--memory`, or within 256 MiB if that is more, apart from the one large request below. Half of it is a pool for clients. A request's
+memory is reserved before the request is read, until its work has ended and its reply has been written. One connection
+gets at most half of the pool, busy connections get equal shares, and large requests leave room for small ones.
+
+| When a connection's share is used up | Result |
+|---|---|
+| A new call or stream | `RESOURCE_EXHAUSTED`. An HTTP request may be reset instead if its client has not taken the refusal within 3 s, or while unread refusals hold a quarter of the pool's size. |
+| A large request or read | It waits, and gets `RESOURCE_EXHAUSTED` after 10 s. |
+| A page of a listing | The same, but it leaves an eighth of the pool to other calls, and none waits behind it. It is refused at once if thousands of pages wait on its connection (128 at 256 MiB). |
+| A stream's next message | It waits. |
+| A new connection, or an HTTP header above 512 bytes | As above the limit of connections. A header above 4 KiB closes its connection. |
+| Health checks and `/metrics` | They are served from a reserve. Beyond one health check for each connection, they may hold a sixteenth of the pool. |
+
+A client is *stalled* if it takes more than 2 to 3 s to send one request or to read one reply. If another client
+lacks memory, the gateway closes the connections with the most stalled bytes, until the rest hold an eighth of the
+pool. Their open orders are unknown. An idle connection or stream is never stalled.
+
+One request at a time may exceed the pool, so every valid request works on every budget. The largest is a read of
+10,000 orders with 100 lines each, which takes up to 470 MiB, or 760 MiB as an HTTP batch with `include_orders`: allow them 2 GiB of `--memory`. Such requests take turns,
+and a watch takes a turn for each response. A watch whose request does not fit the pool gets `RESOURCE_EXHAUSTED`.
+
+A stream's flow-control window is 128 KiB for each 4 GiB of `--memory`, from 128 KiB to 2 MiB. That is about 900
+orders per round trip at the least, so a distant client should use several streams or messages of 1,000 orders and more.
+
+Peers that have not authenticated cannot take the connections or the memory of those that have.
+
+| Connections | Share |
+|---|---|
+| To a server's `--listen`, until the handshake ends | 32 MiB, which is about 1,000 handshakes |
+| To a gateway with `--token-file`, until a call has a valid token | A sixteenth of `--memory`, and three quarters of the free pool, both as for 4 GiB at most. They do not count toward the limit of connections. Each may have 64 open gRPC calls, and an HTTP one gets `Connection: close` after 16 KiB of requests. |
+
+Above the share, a process closes the oldest such connections of a source address that holds over a quarter of their memory, or else of one that has
+held much for long, so new callers and health checks get through. A gateway counts them in `jorvik_gateway_evicted_anonymous_connections_total`.
+
+On a connection that has had a token, such as a balancer's, calls without one may hold a sixteenth of the pool, and get `RESOURCE_EXHAUSTED` beyond it.
+That includes the calls still open when its first token arrives. If these exceed one health check and do not fit, calls with a token get
+`UNAVAILABLE`, and the connection is closed within 5 seconds.

@@ -44,3 +44,34 @@ Copysets are exact only at `init`; later moves merely prefer nodes that are alre
 An independent check found that under load a learner whose acknowledgements took more than 100 ms was never promoted: it had to hold
 what was committed 50 to 100 ms before. A restarted server 130 ms away stayed demoted, and one late link stalled a decommission for
 three minutes. A learner may now trail by 600 ms. Voters keep the strict rule, which selects the successor of a leader.
+
+## The rules at f0241de2
+
+`init` gives the order, stock, coupon and shopper tables one shard per node each: one per two nodes
+from 44 nodes on, one per four from 88 on, and at most 96. It arranges the nodes in groups of three
+across zones. From then on the metadata leader does this, in
+order of priority:
+
+1. Replace replicas that are lost, or are on dead or decommissioned nodes. A node receives at most
+   four at a time. Spread the metadata group over the zones.
+2. Spread each table's leaders. From 48 nodes on, gather them on a third of the nodes instead, and away from the metadata leader: each leading node costs every gateway a packet for each batch.
+3. Split a shard that exceeds `--split-size`, or is 1.5 times as wide as the node count calls for, which also happens when a cluster shrinks below 88 or 44 nodes.
+4. Move replicas to spread each shard over the zones and each table over the nodes.
+
+In steps 2 to 4 a node takes part in one step at a time, at least 250 ms apart, or a second
+after a split. They skip shards with an unhealthy voter, except that the other voters share the leaderships of a degraded one. Load is estimated from the width of a
+shard's hash range, not measured. Shards never merge.
+
+A node qualifies for a replica if its disk works and it has a working link to each of the shard's running voters, decommissioning ones apart. If no node of the right
+zone qualifies, another zone gets the replica until one does. `node decommission` prints what each remaining shard waits for.
+
+If no node qualifies at all, a repair or a decommission uses one with a broken link, provided that a remaining voter reaches every member.
+A shard of three then depends on that voter until the link works, and `node check-stop` refuses to stop it.
+
+| A new replica makes no progress because | Placement |
+|---|---|
+| The shard's leader does not add it, as across a broken link | prefers other nodes after the fourth request, about 10 s. If none is better, it moves the leadership to another voter that stays: at once if the link is known to be broken |
+| Its node has had a disk fault or a broken link for 10 s | replaces it, if another node can take it |
+| It has not caught up within 10 minutes | likewise |
+
+That node is then the last choice for 30 s. Each repetition doubles the 10 s, the 10 minutes and the 30 s, up to 32 times as long.

@@ -71,3 +71,57 @@ when it sends that request, so each refusal would cost its 450 ms timeout.
 A first form of the third change, alone, was measured once each on one shared 32-core machine: 6 servers,
 100,000 orders/s, all killed and restarted. The stall fell from 8.9 s to 2.9 s, and the log read per server
 from 392 to 787 MiB to 198 to 242 MiB.
+
+## Failure detection, checkpoints and snapshots at f0241de2
+
+Servers that share a group exchange one heartbeat every 200 ms. It carries the state of the disk and,
+for each group that the sender leads, the term and commit index. An idle group has no messages or
+timers of its own.
+
+A server that receives 40 Raft messages a second also checks the servers of its leaders and followers every 25 ms, and asks a silent one for a heartbeat.
+Any message counts as an answer, so a leader that is merely overloaded stays. An election needs a majority that has lost the leader.
+Each voter supports one pre-candidate at a time, which avoids split votes. It answers a pre-vote that came up to 40 ms before it lost the leader itself.
+
+| Event | What happens | Writes resume after |
+|---|---|---|
+| The leader's process dies | The kernel frees its memory and closes its connections. The followers then campaign in turn, 20 ms apart. | that, plus one election |
+| It is paused, loses power or is cut off in either direction | Followers campaign after 225 to 250 ms of silence, or 0.8 to 1 s on idle servers. A leader that hears no quorum for as long steps down. | that, plus one election |
+| Its disk stalls for 1 s, fails or is full | It hands over to a healthy follower, and takes no leadership until the disk recovers. | about 1.2 s |
+| Its disk trails the followers' by 100 ms or more for 1 s, and by more than a commit takes | The same. It recovers after about 5 s of fast writes. If all disks are slow, nothing moves. | slowed for about 1.5 s |
+| It receives SIGTERM | It hands over every leadership before it exits. If half of a moving shard's voters are stopping, it waits up to 5 s for the move to end. | one election |
+| A follower is silent for 3 s, or lost | The leader demotes it to a learner. | no interruption |
+| One follower cannot reach it | The other members ignore that follower's pre-votes. After about a second it hands over to a member that reaches both. | one election |
+| It is degraded | It hands over. After 300 ms its followers replace it without its help. | slowed for about 1 s |
+
+No leadership is handed to a server on which a replica is a heartbeat interval behind in applying, as
+after a restart, and a replica does not campaign while it replays its log. A restarted server is ready once it has applied what was committed when it rejoined.
+
+### Checkpoints and the log
+
+Applied data stays in a write buffer until a checkpoint stores it together with the applied index.
+A replica checkpoints when one of these holds. Checkpoints run one at a time, or two when they are overdue.
+
+- Its buffer reaches a threshold, drawn between 2/3 and all of `CheckpointBytes` (at most 48 MiB).
+- The server's log has grown by a quarter of `Log.SizeBudget`, or by 256 MiB, since its last
+  checkpoint. That bounds the replay after a restart. The server keeps that much of the log in memory
+  for its first minute, so that its replicas do not each read it from the disk.
+- All buffers together exceed half of `WriteBufferBytes`. The largest goes first. Above the whole
+  budget, replicas with a large buffer pause applying.
+- It holds the oldest entries of a log that is over `Log.SizeBudget`.
+- It has been idle for 10 s. The metadata group, which is never idle, checkpoints every 10 s.
+
+The log is truncated to the checkpoint, except for entries that some member still lacks. Those are
+kept until the log exceeds its budget; the member then needs a snapshot. A follower that is catching
+up is spared while its group's own log is under a quarter of the budget.
+
+A follower takes no entries while its server's log has grown by a quarter of the budget since its first unapplied commit. A restore slows down while a working follower
+is an eighth of the budget behind. Free log files are kept for reuse, up to a quarter of the budget.
+
+A leader has about 2 MiB in flight to each follower. At 230,000 orders/s on six separate machines, a server that was
+down for 15 s caught up in 9 to 14 s. An election meanwhile can stop writes for a few seconds instead of one.
+
+A snapshot is the last checkpoint's files as a stream of 256 KiB chunks, one to eight in flight by their round trip. If the log has passed that checkpoint when
+they have been sent, another *round* sends only the files that the newest checkpoint has added, until the log continues one. Up to two rounds also follow
+if the group's log exceeds a quarter of the budget. So a rebuild converges whenever the transfer is faster than the shard's checkpoints and merges. The receiver keeps its complete files for 5 minutes after an
+interruption, for the same sender's next transfer. It starts again after its own restart, and under another leader, whose files differ. A server sends at
+most three at once beside the metadata group's, at 128 MiB/s in all, on a separate connection.

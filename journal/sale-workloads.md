@@ -73,3 +73,20 @@ At 100,000 captures/s through the Go client, the run fell 5 s behind: calls left
 shrinking the stacks of waiting goroutines. The client needs an asynchronous capture, as it has for orders, before `--interface client` can drive a whole sale from one process.
 
 Loading was not faster with one allocation for a call's identifiers: 261,000 and 291,000 accounts/s before, 276,000 and 299,000 after, with three servers and a gateway on five cores.
+
+## What `bench` checks at f0241de2
+
+| When | Check |
+|---|---|
+| Each result | It matches one sent order. The workload can produce its outcome. Its `commit_ts` is at least every one acknowledged before the send. Duplicates get equal outcomes. |
+| Each read | Stock includes every acknowledged commit and no unsent order. A stale read includes those acknowledged `max_staleness_ms` earlier. An acknowledged order has its record, hold and coupon, and is in its shopper's list. |
+| Each capture or cancellation | It returns the order in that state. It is too late only near the end of the hold. |
+| Each "sold out" or "stock reserved" | Enough orders had been sent to exhaust the item. For "stock reserved" their duplicates and retries count too, because each send can hold a lock. |
+| Each "sold out" | The starting stock, plus the units that had returned when the order was due, minus those of the committed orders due before its answer, is below its quantity. If nothing returns units, no later order commits, and no later read shows the unit. |
+| At the end | Every unknown resolves. Stock, balances, shared coupons and purchase limits agree exactly with the answers. 1,000 sampled orders have all their effects or none. |
+
+An expiry counts as a return once the feed has shown it, so that check needs `feed_consumers`. With several workers
+it uses a coarser history, and allows for the measured difference between their clocks plus 100 ms.
+
+Each worker reconciles up to 1,000,000 balances, or 20,000 if it reuses accounts. `jorvik audit` checks
+every row, and `jorvik verify` checks every read exactly (guarantees.md).

@@ -84,3 +84,9 @@ The trace of `TestReadsBesideAbandonedOrders` for 8 s, with up to 8 ms one way a
 - A first version also took the snapshot's lag from ordinary reads, which have none. It then returned to sparse refreshes after every miss, and never recovered.
 - **The bound still forces a wait** once a lock is older than about 150 ms, because its order may have been answered. So a stale read's p99 stays near a fresh read's minus 200 ms.
   Counting locked units as sold would never wait, but would show orders that have not committed. That is not built.
+
+## The gateway's refresh at f0241de2
+
+An item that is asked for repeatedly, with a limit of 40 ms to 5 s, is read again once its snapshot has half that age, or a quarter while the servers are slow. That read waits for no order, and gives a snapshot
+from before the item's oldest unsettled one. No call waits while that order's age and the servers' answers together stay well within the limit.
+A gateway makes up to 200,000 such reads a second, and at most 64 after an item's last call.

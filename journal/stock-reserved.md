@@ -117,3 +117,28 @@ A key's long window and its recent waiter still have a trace that fails without 
 | `TestContention`'s duplicates, `TestAbandonedAttemptsChangeStockOnce` | Accept `STOCK_RESERVED`. The stock must match the commits, and new orders must buy exactly the rest. | They required the first orders to buy every unit, which S34 does not promise. |
 | `TestSeeds` | Requires the three new paths instead of `increment_deferred` | |
 | The mutation list | Four rules of the deferral removed, nine of S34 added | "A failure is shared" and "small carts go first" now name unit tests, since no trace needs them. |
+
+## The rules of S34 at f0241de2
+
+A *check* evaluates a condition without locking or waiting, and fails only if a prewrite would. A gateway that has seen an item
+lack units treats it as *exhausted* until it gets a lock or passes a check. An order with one such item asks for it first.
+An order with several, or a classic one, checks them first, and goes to the fence without locking anything. It queues for an
+item alone if that is contended. The shard still gives the answer, so a restock takes effect at once.
+
+A coordinator also applies a "sold out" reply to each order for that quantity of the item that it had received before it sent the command,
+since that order's own check could have got the same reply (`txn/shared_failure.go`). The orders for a contended item can therefore
+wait in the gateway, which starts one of them at least every 50 ms.
+
+| | Rule | Code |
+|---|---|---|
+| 1 | It applies only to a placement's decrement of stock, in a prewrite or a check, after S9 and the gate. | `mvcc/prewrite.go` |
+| 2 | The request fails if the counter is *selling* and V − D′ < q. D′ omits the locks of its own order ID. For a cart it also omits younger locks, or two carts could reject each other, unless its gateway has seen one of its items lack units in the last second. Other orders then take what the carts leave. | `mvcc/stock_reserved.go` |
+| 3 | A leader scores each counter from 0 to 64. A placement's commit adds 4, its rollback subtracts 1, and 10 s without a commit reset the score. From 32 on the counter is selling, so an item with fewer than eight recent sales is not. A new leader counts those in its write buffer. | `mvcc/recent_sales.go` |
+| 4 | Otherwise the request waits. Once the locks that it found on arrival have settled, it fails if V < q ≤ V + I. | `mvcc/stock_reserved.go` |
+| 5 | A failure starts the settlement of the counter's stale locks, as a waiter does. | `shard/leader.go` |
+| 6 | A cancellation, refund or restock answers after its increments of stock have settled. A repeat that finds the record first reads those counters, which waits for them. | `write/returned_units.go` |
+| 7 | The failure marks the item as exhausted, but is never applied to another order. | `txn/scarce_keys.go` |
+| 8 | For 1 s after an order for an item that lacks units has broken another rule, the gateway checks all keys of that item's orders in one round, and locks only if all pass. | `txn/scarce_keys.go` |
+
+- The checker takes the stock of the last fresh read before the order, and subtracts the units of every other call that could have held a lock since.
+  It reports the rejection if enough remain, or if no other call has named the item. `TestStockAnswersMatchModel` checks each answer against the locks themselves.

@@ -113,3 +113,161 @@ templates, and the garbage filter, the expiry and the fingerprint all need the d
 
 - A store of an earlier format reads all its blocks to load the index, until a merge has rewritten it. Meanwhile a lookup reads a block of every run.
 - A shopper with many holds has many false positives: 3% with 130. Fingerprints of 16 bits would need a fifth byte.
+
+## The store at f0241de2
+
+### The key index
+
+Each store keeps one index in memory, on every replica. It maps a key's position and fingerprint to the checkpoints that wrote
+the key, and each view knows which of its runs holds a checkpoint. So a lookup does not grow with the number of runs, and a merge does not change the index.
+
+An absent key matches with a probability of 1/4096 for each key at its position: 0.02% in a table of 4 billion orders,
+and 3% for a shopper with 130 holds. A match costs the read of one block.
+
+| Event | Effect on the index |
+|---|---|
+| Checkpoint | Adds the new run's key lists |
+| Restart, snapshot | Loads all key lists in the background, on up to half of the cores, at about 15 ns a key. Until `View.IsReady`, a lookup may read every run. |
+| Split | The child shares the parent's entries, and is ready at once. |
+
+### Operations
+
+| Operation | Steps |
+|---|---|
+| Checkpoint | Write a run, sync its segments and the directory, then replace `MANIFEST` by a rename. The rename commits the cells and the state record together. |
+| Lookup | Find the key's runs in the key index, then read one block from each that may hold the next version. `MayContain` asks only the index. |
+| Scan | Merge all runs, with one read of each to start, and read ahead once the scan is long. A scan within one position, such as a shopper's holds, reads only the runs that have it, each once for up to 8 blocks. |
+| Scan by time | `ScanAfter` returns the cells that were committed, or expire, after a given time. It skips each partition and block whose bound is not later, so it reads about one block per result, in any run. |
+| Split | The child hard-links the segments that overlap its range. Each manifest limits its runs to its own range, and a later merge drops the rest. |
+| Snapshot | The sender streams its manifest and segments, and in a later round only those that the receiver lacks. Both sides verify each file. The receiver writes them in `store-N.tmp`, renames that to `DIRECTORY.new`, then swaps it in. |
+| Restart | Finish a pending `.new`, delete `.tmp` directories, read the footers and the index pages, and load the key index. Unlisted segments stay until the next checkpoint, in case the manifest is an old copy. |
+
+### Merges and garbage collection
+
+Adjacent runs of similar size form a tier, which is merged into one run when it is long enough:
+
+| Runs of the tier | Merged at | During a peak |
+|---|---|---|
+| All below 1 MiB | 12 runs | 12 runs |
+| Others | 24 runs | 256 runs |
+
+A *peak* lasts while a server's checkpoints write more than 4 MiB/s, averaged over about 20 s. It also starts as soon as the Raft log takes 1 MiB/s, and then lasts until
+10 s after that, or for 30 minutes at most. A running merge pauses within about 0.1 s. Garbage collection waits for the peak's end too,
+unless the store has 256 runs. A sale of up to about 50 million placements for each shard thus causes no merge until it is over. Checkpoints of 19 MB are rewritten once
+on the way to a shard of 8 GiB, and those of 1 MB twice.
+
+A server runs at most two merges at a time: one of runs below 128 MiB, at 32 MiB/s, and one of larger
+runs, at 16 MiB/s. While its log takes less than 64 KiB/s, they are not paced. From 256 runs on, each rate grows with the fourth power of the longest waiting tier. At 512 runs in
+a tier, checkpoints wait for merges. Obsolete files are freed at about 128 MiB/s.
+
+Outside peaks, a store of shoppers with 128 MiB or more also keeps each run four times as large as all newer ones together. A finished
+order's hold has a copy of its record, so a page of a shopper's orders takes one read of each of those few runs, and one for each pending order.
+
+A merge commits its output in *pieces* of 256 MiB, and deletes the input segments that it has passed. It takes only as many runs
+as keep the data that exists twice below a quarter of the free space. It continues from its last piece after a restart or a split.
+A piece starts only if 1 GiB stays free for checkpoints and the Raft log; a merge below 640 MiB needs only
+twice its size. Otherwise the server logs a warning and checks again at the store's next checkpoint; smaller
+merges continue. A merge whose write fails, for example on a quota, waits for 1, 2, 4 and up to 64 checkpoints
+before its next attempt.
+
+Every merge drops the versions that garbage collection (S13) has released, and the deltas of each
+counter cell that lies wholly at or below the collection point. When that point advances, and after a split,
+a store also samples its cells and rewrites itself if at least a quarter of its bytes are garbage. An
+idle store thus takes at most about 4/3 of its live data. A counter with over 1 KiB of deltas in one checkpoint
+stores its value in a cell of its own, so a read of the latest value skips them.
+
+### Memory
+
+The footers, about 0.2% of the data, are always in memory. The rest shares one pool, in this order of priority. The pool is 1.5 GiB of a
+`--memory` of 4 GiB, and 6 GiB of 10 GiB, which is about the default on a machine with 16 GiB. Above that it gets about 70% of each further GiB.
+
+| Cached | Size | Loaded | Evicted |
+|---|---|---|---|
+| Resident rows | Up to two thirds of the pool | At start, and by each write | Never. A full table takes no new row. |
+| Key indexes | 4.1 bytes for each key in each run | See above | Beyond 7/8 of the rest: those of coupons, then of shoppers, then the others, by ranges of positions and oldest entries first. A checkpoint reloads them once an eighth is free. |
+| Index pages | 0.42 bytes a cell | On every replica at start and after each checkpoint and merge, while there is room. Otherwise by a lookup, with one read. | At random, once no blocks are left |
+| Blocks | Up to a tenth of `--memory` | A whole partition once 8 of 16,384 successive reads are from it, if there is room. Otherwise at every 256th. | At random |
+
+A stored order costs a replica **about 14 bytes** of memory: 4.5 each for the order, the coupon and the hold. Until their runs merge, the
+balance adds 4.5 and a capture 9. A lookup at a position whose entries were evicted reads one block of each run that they covered.
+If such reads exceed what the store's checkpoints write, its merges do not wait for a peak to end.
+
+A lookup in a cached partition makes no system call. Other lookups read one block through the operating system's page
+cache. The reads of one batch are issued together.
+
+### Resident rows
+
+Every replica also keeps the latest row of each item, each balance and each unredeemed coupon, so a placement reads nothing from the store
+unless the key index reports its order ID or purchase counter. A balance or a coupon takes about 40 bytes plus the length of the identifier.
+Rows that do not fit are looked up as above.
+
+After a start or a snapshot, a replica loads them in the background, and serves from the store meanwhile. Until they and the key index are loaded, its server receives no
+leadership by a transfer, and it campaigns only after about half a second without a leader. The two sides of a split take over the parent's.
+`jorvik_shard_resident_bytes` is their size. The code is in `internal/kv/resident` and `internal/kv/mvcc/resident_rows.go`.
+
+### Damage
+
+Every block, key list, index page, footer and manifest ends with a CRC-32C that is verified when it is read
+from its file, and not again while it is cached. Damage is an error that names the file; except in a version 1 store, it never returns a wrong cell or makes a key
+appear absent. Scrubbing finds damage to blocks that nothing reads. It calls `Store.Verify`, which checks a store's
+files in steps, and drops each file from the page cache before and after a step.
+
+| Fault | Detected by | Error |
+|---|---|---|
+| A changed or zeroed byte, a short file or a missing file | The checksums, and the manifest's list of files | `ErrCorrupt` |
+| The store of another cluster, node, shard or replica | The manifest's *owner*: node ID, shard ID and replica ID. A node ID is random and belongs to one cluster. | `ErrCorrupt`, with both owners |
+| A segment or a block from another file or offset | The file's random *salt*, which only the manifest holds and from which its checksums start | `ErrCorrupt` |
+| A cell value that does not decode | `internal/kv/mvcc`, when it reads the cell | `ErrCorrupt`, with the key |
+| An I/O or permission error in opening or reading a file | | `ErrUnreadable` |
+| No file descriptors, memory or disk space, or a read-only file system | | Neither class |
+
+The store repeats no failed read. A merge or a load of the key index that meets `ErrCorrupt` or `ErrUnreadable` ends the store's
+merges, and the next checkpoint fails with that error. recovery.md says how the
+replica recovers. A missing directory opens as an empty store, and an older copy of the right store
+opens as it is: only the Raft log shows that either lacks data.
+
+### Retired stores
+
+A damaged store may hold the last copy of some rows, so it can be *retired* instead of deleted: its
+directory becomes `SHARD-REPLICA.retired-N` and survives restarts. When a checkpoint, split or snapshot
+finds the disk full, the server first frees obsolete files, then deletes retired stores one at a time
+until the write fits, with a warning for each. A merge's output never displaces one.
+
+If the disk is too full to log the removal of an intact replica, the server deletes that store's segments first.
+
+### Metrics
+
+| Metric | Meaning |
+|---|---|
+| `jorvik_storage_runs` | Runs in all stores. It grows during a peak, and falls afterwards. |
+| `jorvik_storage_key_index_bytes`, `jorvik_storage_key_index_evicted_bytes_total` | Memory of the key indexes. Evictions mean that `--memory` is too small. |
+| `jorvik_storage_write_stalls_total` | Checkpoints that waited for a merge |
+| `jorvik_storage_written_bytes_total{reason}` | Bytes written by checkpoints, merges and imports |
+| `jorvik_storage_lookup_reads_total{kind}` | Reads of a `block`, an `index` page or a whole `partition`, and those for a `list` of one shopper. Many index reads mean that `--memory` is too small. |
+| `jorvik_storage_index_cache_bytes`, `jorvik_storage_block_cache_bytes` | Cached index pages and blocks |
+| `jorvik_storage_merge_failures_total` | Merges that met an I/O error or corruption |
+
+### Benchmark
+
+This command applies the checkpoints and lookups of six servers at 300,000 orders/s to the disk under
+`TMPDIR`, beside a simulated Raft log. It runs on Linux and needs 20 GB.
+
+```
+go test ./internal/disk/storage -run '^$' -bench OrderLoad -benchtime 1x \
+    -load.nodes 6 -load.orders 12000000 -load.checkpoint 125000 -load.log 75000000
+```
+
+It reports the CPU time and the bytes written per order. Its values are random digits; these benchmarks use the records of a
+sale, an empty page cache, and 30 million keys:
+
+```
+go test ./internal/kv/mvcc -run '^$' -bench 'Sale$|Merge$' -benchtime 1x -store.runs 85
+go test ./internal/disk/storage -run '^$' -bench 'ColdStart|KeyIndex' -benchtime 1x
+```
+
+| One replica, on one core of a busy AMD EPYC virtual machine | Per order |
+|---|---|
+| Stored order, coupon redemption, hold, balance and stock delta | 147 bytes; 209 with e-mail addresses as shopper IDs and up to five lines |
+| Checkpoint, with the key index; merge | 1.2 to 1.3 µs; 1.3 µs |
+| Test of an absent order ID | 0.1 to 0.35 µs |
+| Lookup of an order in the page cache; scan of a shopper's holds | 3 to 6 µs; 6 to 13 µs |

@@ -6,7 +6,7 @@ An order writes four cells on three replicas, and looks up an absent order ID, a
 At 300,000 orders/s on 32 cores, the whole system has 107 µs of CPU per order (a calculation). The first
 store (`3bb3bf2`) was Pebble without a WAL, with one atomic ingest per checkpoint. It took 53 µs to
 write an order and 43 µs to look it up. The run engine (`04979dc`, described in
-[docs/storage.md](../docs/storage.md)) took 11.2 and 12.5 µs, at 37 million keys a node on a quiet
+[docs/format.md](../docs/format.md#stores)) took 11.2 and 12.5 µs, at 37 million keys a node on a quiet
 machine. `598ec11` removed Pebble; `5439f79` is the last commit with both.
 
 ## Method

@@ -35,3 +35,20 @@ checkpoints (`TestMetadataGroupCheckpointsInAnIdleCluster`), so it stays.
 
 `internal/tso/clock_test.go` has each case. The simulation fails a run in which a timestamp is over 300 ms ahead of true time while at most
 one machine's clock has jumped: 250 ms for the bound, and 10 ms for each of a series of failovers.
+
+## Timestamps at f0241de2
+
+The milliseconds follow the highest time that a majority of the metadata voters' clocks have reached: the median of
+three, the lower of two. The leader reads those clocks four times a second, and advances the readings on its monotonic
+clock (`tso/clock.go`). The bound is at most 250 ms above that time, or 10 ms above the highest timestamp if that is later.
+So one wrong clock advances no timestamp, and a failover by at most 250 ms. While timestamps are ahead of the clocks, as
+after a restore or a step back, they still increase, but their milliseconds nearly stop.
+
+The counter's two highest bits are its *band*. An oracle counts from 0 in each millisecond, and rarely leaves band 0. A restored cluster issues
+its timestamps in one higher band, which is not its source's, and refuses snapshots and cursors outside it. A source whose timestamps
+are ahead of its clocks can reach that band, two copies of one backup may share it, and a cluster that was restored below gateway version 3 has none.
+Until its first write or restore, a cluster rounds an untagged `snapshot_ts` or `resolved_ts` down to the last timestamp of a millisecond,
+so that it differs from the `snapshot_ts` of a backup that is restored into it.
+
+The oracle skips the last 4,096 counters of each band, and the cluster's ID selects one of them as its *tag*. A snapshot that callers keep as a cursor is the tag
+that follows a fresh timestamp, if the oracle passes it within 255 ms. Gateways refuse a cursor with another tag, and one without a tag unless the call names the cluster.

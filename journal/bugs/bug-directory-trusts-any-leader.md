@@ -6,7 +6,7 @@
 higher term, and every process kept the highest metadata epoch that any server reported, so that later recoveries would ask for `--accept-loss`. A copy from a
 cluster's one-server period leads by itself, and Raft never deposes a sole voter.
 
-**Fix.** A descriptor from the directory only names the members to ask ([S28](../../docs/recovery.md#deleting-a-store)). The directory ignores a leader with an older epoch, and a
+**Fix.** A descriptor from the directory only names the members to ask ([S28](../../internal/replication/README.md#deleting-a-store)). The directory ignores a leader with an older epoch, and a
 sole voter of a range that has more. A sole voter restarts Raft to step down. A metadata replica spreads its epoch only while it knows a leader.
 
 On real processes, such a copy also took a running gateway's write before any peer had reached it. A sole voter now waits for 2 s after a start. That only narrows

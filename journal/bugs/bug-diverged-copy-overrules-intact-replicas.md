@@ -8,7 +8,7 @@ exercise had only restarted servers, they followed the copy's log and panicked.
 **Cause.** `observeMembership` took any higher epoch for a later state. Raft could not object: the copy and the original count terms and indexes
 from the same point, so equal entry IDs had different contents. The same line deleted the last good disk after a revived membership, and after two overlapping declarations.
 
-**Fix.** [S28](../../docs/recovery.md#two-histories-s28). Entry IDs are unique across histories, because the first election after a start skips random terms. Stores keep
+**Fix.** [S28](../../internal/replication/README.md#two-histories-s28). Entry IDs are unique across histories, because the first election after a start skips random terms. Stores keep
 the terms of their commits, and every path that deletes a store or yields a log compares them first: memberships, rejoin responses, appends, snapshots,
 announced splits, surveys, and the directory's descriptors.
 

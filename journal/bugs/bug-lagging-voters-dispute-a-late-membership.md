@@ -6,7 +6,7 @@
 `declare-lost` of B reports another history, even with `--accept-loss`, although no disk is a copy. An automatic recovery of an empty disk waits likewise. Nothing is lost. Stopping A and naming it too keeps every commit.
 
 **Cause.** A hears that its last entry has committed, and so reports only the four voters. Every quorum of those has A or C, so the
-[witness rule](../../docs/recovery.md#confirming-peers) concludes that the cold start ran in a copy. But the five earlier voters have committed it.
+[witness rule](../../internal/replication/README.md#confirming-peers) concludes that the cold start ran in a copy. But the five earlier voters have committed it.
 
 **Not fixed.** A could report the earlier voters too until a leader has confirmed the commit. A disk's commit index may lag, so that would also admit the earlier voters
 in a cluster that had committed the change. A command could then continue from a copy that has run, which trades a wait with a remedy for a wrong answer. No change was built.

@@ -30,5 +30,5 @@ The cost is one more round of the command if it must recover the metadata group 
 in which nothing is lost: on real processes, a cluster with one erased voter and a silent learner stayed down after the documented command.
 Both operators would then add the flag, with the same split as before. It was discarded.
 
-**What limits the damage.** On five real servers, both halves reported [another history](../../docs/recovery.md#two-histories-s28) within 25 s of the partition's end, and stopped serving. No file was deleted.
+**What limits the damage.** On five real servers, both halves reported [another history](../../internal/replication/README.md#two-histories-s28) within 25 s of the partition's end, and stopped serving. No file was deleted.
 `TestKnownBugMutualDeclarationsSplitAGroup` shows the split.

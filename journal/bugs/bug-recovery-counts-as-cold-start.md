@@ -3,7 +3,7 @@
 **Found by** seed 81001150 of `TestSeeds`.
 
 **Symptom.** A restarted voter forced a membership that promoted a running learner. It then started on an old copy, and the former learner restarted.
-The shard waited for a [witness](../../docs/recovery.md#confirming-peers), although its members had never restarted together. Another shard of that server waited too, as disputed.
+The shard waited for a [witness](../../internal/replication/README.md#confirming-peers), although its members had never restarted together. Another shard of that server waited too, as disputed.
 
 **Cause.** The survivor had not asked the learner in S15 before the recovery. Afterwards the learner lacked the forced entry, so its response relayed
 the membership. Relayed evidence omitted that the sender has known a leader, and the election skipped the terms of a cold start.

@@ -6,7 +6,7 @@
 
 **Cause.** S15 ran only at the start of a process, and a peer took any process that echoed its token for the newest.
 
-**Fix.** [S29](../../docs/recovery.md#resumed-images-s29). Peers remember replaced processes and refuse them. Heartbeats carry a round, the first process heard, and the
+**Fix.** [S29](../../internal/replication/README.md#resumed-images-s29). Peers remember replaced processes and refuse them. Heartbeats carry a round, the first process heard, and the
 monotonic time, from which a process learns that it has been set back, also if no restart followed the image. It then runs S15 again. That also stops an image that led
 two voters from appending in its old term, which the test showed it to do.
 

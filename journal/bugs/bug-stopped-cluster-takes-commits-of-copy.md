@@ -8,7 +8,7 @@ and served the exercise's orders as its own.
 **Cause.** The copy's history continues the others'. The three disks equal those of a cluster in which one voter is an old copy and another has lagged since
 before a restart, so no rule can choose the right history. S15 chose the longer one.
 
-**Fix.** Both cases wait ([S28](../../docs/recovery.md#confirming-peers)). Two disks sync every commit (R2), so a commit that no other member has shows a faulty disk or a copy. A copy
+**Fix.** Both cases wait ([S28](../../internal/replication/README.md#confirming-peers)). Two disks sync every commit (R2), so a commit that no other member has shows a faulty disk or a copy. A copy
 always begins with a cold start, and the size of the term skip now marks that. A restarted replica stays in S15 until another member has an entry from the term of its last cold start on. While all
 other voters respond without one, it counts as disputed, so they drop what it has reported, and its server's other shards wait too.
 

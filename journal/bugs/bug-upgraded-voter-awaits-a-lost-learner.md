@@ -12,6 +12,6 @@ The model also applied the rule to 71cff9e servers, which lack it. With the rest
 
 **Fix.** The wait applies from cluster version 2 on.
 
-**Cost.** None: the rules against [other histories](../../docs/recovery.md#two-histories-s28) hold from version 3 on.
+**Cost.** None: the rules against [other histories](../../internal/replication/README.md#two-histories-s28) hold from version 3 on.
 
 **Tests.** `TestVoterAwaitsNoLearnerAtClusterVersion1`, and the model's `TestUpgradedVoterAwaitsNoLearnerBesideAReleasedServer`.

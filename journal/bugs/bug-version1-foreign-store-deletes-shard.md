@@ -8,7 +8,7 @@
 and the tombstone then spread that membership to the peers.
 
 **Fix.** A store whose membership does not list this node is corrupt. A replica that really was removed learns that from its peers. A store whose history
-contradicts the Raft log is corrupt too, which covers a single store from a copy of the same cluster. Peers also compare histories ([S28](../../docs/recovery.md#two-histories-s28)).
+contradicts the Raft log is corrupt too, which covers a single store from a copy of the same cluster. Peers also compare histories ([S28](../../internal/replication/README.md#two-histories-s28)).
 
 **Cost.** A store that has recorded its own removal just before a crash is reported as corrupt, and retired instead of deleted at once.
 

@@ -2,7 +2,7 @@
 //
 // The tests have their own abstract Raft, disks and faults, and take every recovery
 // decision from package recovery. They search for a violation of the rules R1 to R6
-// of docs/recovery.md: breadth-first in small bounds, and by seeded walks in larger
+// of internal/replication/README.md: breadth-first in small bounds, and by seeded walks in larger
 // ones. Each weakened rule must give a counterexample.
 //
 // A server that is down, paused or partitioned takes no step, and a timeout may fire

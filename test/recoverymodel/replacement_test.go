@@ -2,7 +2,7 @@ package recoverymodel
 
 import "github.com/jorvik-market/jorvik/internal/replication/recovery"
 
-// A replacement (S41) is a stepChange whose peer is the learner, and whose argument holds the replaced voter.
+// A replacement (S39) is a stepChange whose peer is the learner, and whose argument holds the replaced voter.
 
 const replacedVoterShift = 8
 

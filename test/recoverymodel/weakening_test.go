@@ -101,7 +101,7 @@ const (
 	plansWithoutRecord
 	ignoresRecordOfChild
 
-	// S41.
+	// S39.
 	replacesInOneEntry
 
 	weakeningCount

@@ -27,7 +27,7 @@ var (
 	pathForcedEntryLost       = coverage.NewPath("sim_forced_entry_lost")
 )
 
-// operator acts only in the cases that docs/recovery.md lists, which it tells from the
+// operator acts only in the cases that internal/replication/README.md lists, which it tells from the
 // injected faults. Every other recovery must be automatic. The only losses that it accepts are those
 // of a forced entry, of a voter that was never created, and those of isRefusedWithoutLoss, so the checker still requires every commit.
 type operator struct {

@@ -1,6 +1,6 @@
 import { GatewayShare, minShare, type RequestKind } from "./gateway-share.js";
 
-// This is the rule of internal/serving/balancer, which docs/degraded.md describes.
+// This is the rule of internal/serving/balancer, which journal/gateway-selection.md describes.
 
 const comparisonIntervalMs = 50;
 /** A client uses `minActiveCount` gateways, or one for every `requestsPerGateway` open requests. */

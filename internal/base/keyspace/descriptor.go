@@ -41,7 +41,7 @@ type Descriptor struct {
 	Replacement Replacement `json:",omitzero"`
 }
 
-// Replacement names two voters, of which one is taking the other's place. They share one vote, which needs both (S41).
+// Replacement names two voters, of which one is taking the other's place. They share one vote, which needs both (S39).
 type Replacement struct {
 	IncomingID, OutgoingID ReplicaID
 }

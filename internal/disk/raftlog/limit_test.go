@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// This is a limit of docs/fault-model.md, because the copy equals the disk after an earlier crash.
+// This is a limit of docs/guarantees.md, because the copy equals the disk after an earlier crash.
 // See journal/bugs/bug-two-lost-log-ends-lose-orders.md.
 func TestLimitOldCopyOfLogIsUndetected(t *testing.T) {
 	n, id := newNodeWithEntries(t, 3), newGroupID(1)

@@ -1,5 +1,5 @@
 // Package storage keeps the checkpoints of one replica on disk: sorted cells
-// and an opaque state record, which change together atomically. docs/storage.md
+// and an opaque state record, which change together atomically. docs/format.md
 // describes the files.
 //
 // A store is a manifest and a list of immutable sorted runs. Commit writes one

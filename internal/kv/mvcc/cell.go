@@ -11,7 +11,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
 
-// The first byte of a cell's value is its kind. docs/storage.md has the layouts.
+// The first byte of a cell's value is its kind. docs/format.md has the layouts.
 const (
 	// cellVersion is a committed value, stored at its commit_ts.
 	cellVersion byte = iota + 1

@@ -1,2 +1,2 @@
-// Package expiry runs on the servers, and expires the holds whose timeout has passed (docs/expiry.md).
+// Package expiry runs on the servers, and expires the holds whose timeout has passed (docs/sales.md).
 package expiry

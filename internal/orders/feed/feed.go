@@ -1,4 +1,4 @@
-// Package feed streams the orders that change after a cursor (docs/changes.md).
+// Package feed streams the orders that change after a cursor (docs/sales.md).
 package feed
 
 import (

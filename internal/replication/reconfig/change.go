@@ -25,7 +25,7 @@ const (
 	// Split moves the positions from SplitPosition on to the new shard ChildID,
 	// which has the same members.
 	Split
-	// Replace promotes the learner on NodeID in place of the voter on ReplacedNodeID (S41). The descriptor
+	// Replace promotes the learner on NodeID in place of the voter on ReplacedNodeID (S39). The descriptor
 	// that it returns lists both as voters. The leader then removes the replaced one by itself.
 	Replace
 )

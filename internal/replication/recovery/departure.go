@@ -28,7 +28,7 @@ func CheckDeparture(next keyspace.Descriptor, hasEveryCommit func(keyspace.Repli
 	}
 }
 
-// AllowsReplacement reports whether a voter of current may be replaced (S41). With only two voters, the
+// AllowsReplacement reports whether a voter of current may be replaced (S39). With only two voters, the
 // removal of the outgoing one would need its acknowledgement, which IsSendSuppressed prevents.
 func AllowsReplacement(current keyspace.Descriptor) bool {
 	return len(current.ListVoters()) > minVoterCount && !current.Replacement.IsInProgress()

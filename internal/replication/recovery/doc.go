@@ -1,6 +1,6 @@
 // Package recovery decides how a Raft group survives disks that come back empty,
 // old or damaged. It performs no I/O: package replica feeds it state and carries
-// out its decisions. docs/recovery.md states the rules that the comments cite.
+// out its decisions. internal/replication/README.md states the rules that the comments cite.
 //
 //   - ClassifyAbsence says whether a node may create a member that it lacks (S14).
 //   - Rejoin keeps a restarted replica out of Raft until its peers have told it

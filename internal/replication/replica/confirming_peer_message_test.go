@@ -58,7 +58,7 @@ func TestEveryServerNamesTheVoterThatIsNoConfirmingPeer(t *testing.T) {
 func TestKnownBugOldCopyBesideALaggingServerNeedsAnOperator(t *testing.T) {
 	c := startBesideOldCopyWithoutConfirmingPeer(t)
 	for _, position := range []keyspace.Position{0, idlePosition} {
-		require.False(t, c.tryWrite(position, 15*time.Second), "the limit is gone; update docs/known-issues.md and docs/recovery.md")
+		require.False(t, c.tryWrite(position, 15*time.Second), "the limit is gone; update docs/known-issues.md and internal/replication/README.md")
 	}
 	c.nodes[1].eraseDisk()
 	c.nodes[1].start()

@@ -179,7 +179,7 @@ func TestLearnerIsAConfirmingPeer(t *testing.T) {
 	}
 }
 
-// This is a limit of docs/fault-model.md. The disks are those of a cluster whose node 2 is an old copy, or was down.
+// This is a limit of docs/guarantees.md. The disks are those of a cluster whose node 2 is an old copy, or was down.
 func TestLimitTwoServersOnACopySupersedeTheStoppedThird(t *testing.T) {
 	c := newCluster(t, clusterOptions{})
 	copies := c.runCopy(c.copyDisks(), func() {})
@@ -192,7 +192,7 @@ func TestLimitTwoServersOnACopySupersedeTheStoppedThird(t *testing.T) {
 		n.start()
 	}
 	c.RunFor(5 * time.Second)
-	require.NotEqual(t, own, c.history, "the limit is gone; update docs/fault-model.md")
+	require.NotEqual(t, own, c.history, "the limit is gone; update docs/guarantees.md")
 }
 
 // This test passes while the limit exists. Each copy has voters that never respond, so nothing shows that it has no confirming peer.
@@ -210,7 +210,7 @@ func TestKnownBugMembershipOfAStoppedCopyNeedsARestart(t *testing.T) {
 				for _, n := range []*testNode{diverged, c.nodes[3], c.nodes[4]} {
 					n.start()
 				}
-				require.False(t, c.tryWrite(0, 15*time.Second), "the limit is gone; update docs/known-issues.md and docs/recovery.md")
+				require.False(t, c.tryWrite(0, 15*time.Second), "the limit is gone; update docs/known-issues.md and internal/replication/README.md")
 				c.requireNoAdviceToAcceptLoss()
 				for _, n := range c.nodes[1:3] {
 					require.ErrorContains(t, n.host.CheckReadiness(), "restart th")
@@ -356,7 +356,7 @@ func TestKnownBugReportOfAStoppedCopyNeedsARestart(t *testing.T) {
 			if c.nodes[4].start(); !slices.Contains(indexes, 2) {
 				c.nodes[2].start()
 			}
-			require.False(t, c.tryWrite(0, 15*time.Second), "the limit is gone; update docs/known-issues.md and docs/recovery.md")
+			require.False(t, c.tryWrite(0, 15*time.Second), "the limit is gone; update docs/known-issues.md and internal/replication/README.md")
 			c.requireNoAdviceToAcceptLoss()
 
 			c.restartInTurn(c.nodes[1:3]...)

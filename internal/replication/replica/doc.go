@@ -1,5 +1,5 @@
 // Package replica hosts many etcd Raft groups on one node, for any StateMachine.
-// docs/replication.md and docs/recovery.md describe its behavior.
+// internal/replication/README.md states its rules.
 //
 // # Loops
 //

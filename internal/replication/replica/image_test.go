@@ -89,7 +89,7 @@ func TestPausedProcessDoesNotRejoin(t *testing.T) {
 	c.write(0)
 }
 
-// This is a limit of docs/fault-model.md. Node 2 has heard nothing since the image, so it sees a pause.
+// This is a limit of docs/guarantees.md. Node 2 has heard nothing since the image, so it sees a pause.
 func TestLimitImageWithAnAdvancedClockVotesWithAPeerThatHeardNothing(t *testing.T) {
 	c := newCluster(t, clusterOptions{})
 	c.RunFor(2 * time.Second)
@@ -100,5 +100,5 @@ func TestLimitImageWithAnAdvancedClockVotesWithAPeerThatHeardNothing(t *testing.
 	c.Heal()
 	c.nodes[0].ResumeImage(image, false)
 	c.nodes[0].ResetConnections()
-	require.True(t, c.tryWrite(0, 5*time.Second), "the limit is gone; update docs/fault-model.md")
+	require.True(t, c.tryWrite(0, 5*time.Second), "the limit is gone; update docs/guarantees.md")
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // A promotion and a removal would pass through an even number of voters, half of them in one zone. A replacement
-// passes through Raft's joint configuration instead, in which the two voters share one vote (S41).
+// passes through Raft's joint configuration instead, in which the two voters share one vote (S39).
 
 // proposeReplacement proposes the first of a replacement's two entries.
 func (r *replica) proposeReplacement(c *pendingChange) error {
