@@ -126,7 +126,11 @@ func startRestoreTarget(t *testing.T, seed uint64, source *destination, lastTime
 	settings.backups.ObjectBytes = drawElement(random, 0, 100, 1000)
 	s := &simulation{Simulator: simenv.New(seed, simenv.Config{Log: getLogWriter()}), scenario: settings}
 	s.logger = s.NewLogger("test")
-	t.Cleanup(s.closeExports)
+	closeExports := s.closeExports
+	t.Cleanup(func() {
+		closeExports()
+		closeExports = nil // A finished subtest still refers to this function, which would keep every seed's simulation in memory.
+	})
 	s.RunFor(lastTime.Sub(s.AddHost("clock").Start().WallTime()))
 	return newWorkload(startCluster(s))
 }
