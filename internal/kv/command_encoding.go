@@ -134,10 +134,18 @@ func (c *Command) Decode(reader *wire.Reader) error {
 		isValid = isValid && isWellFormed && c.Encoded[0] == 0 && len(primary) == 0 && c.Attempt == Attempt{StartTS: c.StartTS} &&
 			(!c.Op.IsCommitList() || CommitList(c.Value).isValid()) && (c.Op != OpRestoreList || RestoreList(c.Value).isValid())
 	}
-	if !isValid || c.Op.IsCommit() && c.CommitTS <= c.StartTS || !c.Op.IsCommit() && c.CommitTS != 0 {
+	if !isValid || !c.hasFieldsOfItsOp() {
 		return ErrInvalidCommand
 	}
 	return nil
+}
+
+// hasFieldsOfItsOp reports whether a commit has a valid CommitTS, and no command has a field that Append would omit.
+func (c *Command) hasFieldsOfItsOp() bool {
+	if c.Op.IsCommit() {
+		return c.CommitTS > c.StartTS && !c.AwaitsYoungerLocks && len(c.Value) == 0
+	}
+	return c.CommitTS == 0 && !c.HasWaited && (c.Op.HasMutation() || !c.AwaitsYoungerLocks) && (c.BatchID != 0 || c.LeadingKeyIndex == 0)
 }
 
 func (c *Command) decodeHeader(reader *wire.Reader) {

@@ -12,6 +12,7 @@ func FuzzDecodeStateAndCommand(f *testing.F) {
 	f.Add(encode(*newState(3)), encode(command{Register: &NodeRecord{Address: "node-1", ID: 9}, SafePoint: 5}))
 	f.Add(encode(*newState(4)), encode(command{Decommission: &decommissionRequest{Address: "absent"}}))
 	f.Add([]byte(`{"Shards":[null],"Nodes":[{}]}`), []byte(`{"Shards":[{}]}`))
+	f.Add([]byte(`{}`), []byte(`{"Initialize":{"Shards":[{}]}}`))
 	f.Fuzz(func(t *testing.T, encodedState, encodedCommand []byte) {
 		decodedState, stateErr := decode[state](encodedState)
 		decodedCommand, commandErr := decode[command](encodedCommand)

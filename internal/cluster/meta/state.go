@@ -122,6 +122,9 @@ func (s *state) initialize(initial *initialization) {
 		s.Versions.Cluster = oldest.Version
 	}
 	for _, descriptor := range initial.Shards {
+		if len(descriptor.Replicas) == 0 {
+			continue
+		}
 		s.MergeShard(directory.Record{Route: keyspace.Route{Descriptor: descriptor, Leader: descriptor.Replicas[0].Address}})
 		s.NextShardID = max(s.NextShardID, descriptor.ID+1)
 	}

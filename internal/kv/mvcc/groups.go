@@ -66,7 +66,7 @@ func (x *groupIndex) appendGroups(buffer []byte) []byte {
 }
 
 func (x *groupIndex) decodeGroups(reader *wire.Reader) {
-	x.hasUnindexedVersions = reader.Byte() != 0
+	x.hasUnindexedVersions, x.firstCommits = reader.Byte() != 0, map[uint64]keyspace.Timestamp{}
 	for count := reader.Uvarint(); count > 0 && reader.Err() == nil; count-- {
 		bucket := reader.Uvarint()
 		x.firstCommits[bucket] = keyspace.Timestamp(reader.Uint64())

@@ -225,6 +225,7 @@ func FuzzOpenState(f *testing.F) {
 	seed := newHarness(f)
 	seed.evaluate(insert(10, "a"))
 	seed.apply()
+	seed.state.firstCommits[1] = 2
 	valid := seed.state.encodeRecord()
 	for _, record := range [][]byte{valid, valid[:10], valid[:len(valid)-1], {0}, {stateFormat + 1}} {
 		f.Add(record)
@@ -239,5 +240,6 @@ func FuzzOpenState(f *testing.F) {
 		reopened := &State{keys: testTable.Range()}
 		require.NoError(t, reopened.decodeRecord(state.encodeRecord()))
 		require.Equal(t, maps.Collect(state.locks.all()), maps.Collect(reopened.locks.all()))
+		require.True(t, maps.Equal(state.firstCommits, reopened.firstCommits))
 	})
 }
