@@ -32,6 +32,9 @@ A revocation is one classic transaction for each coupon, like an import. Without
 and 7.2 µs for their import. The difference is a lookup in the store (17% of a server's time): a primary needs its rollback records, which are not resident. One transaction for
 the whole request would save a round, but would hold 10,000 locks while orders race for them, and start again for each redeemed code.
 
+Later runs of `bench/corrections.sh`, beside 20,000 orders/s on one item, shared an overloaded 32-core machine at the lowest priority. The million took
+8.2, 4.3 and 4.0 s, and the orders' p99 was 194, 135 and 88 ms. With the whole cluster and the generator on two shared cores it took 15.6 s. No order was refused.
+
 ## Tests that changed
 
 - `TestBackupRowsWithValidChecksumsAreValidated` accepted no negative stock. It now refuses a negative balance, and a shortfall that overflows.

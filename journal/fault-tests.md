@@ -207,7 +207,7 @@ checker's mutex, none of 384 did. An independent review counted the same crash p
 caught its four new mutations.
 
 So every test was then repeated by itself, in 22 to 24 processes at once, with and without `-race`, and with
-`GOMAXPROCS` from 2 to 32. The reviewer also read the tests for races, and injected delays.
+`GOMAXPROCS` from 2 to 32. The tests were also read for races, and run with injected delays.
 
 | Finding | Found by | Fix |
 |---|---|---|

@@ -3,7 +3,7 @@
 An independent review read every modified test file, 107 at commit be8371c, and some newer tests that changed again,
 for removed assertions, wider limits, retries, other workloads and simulated operators that act more often.
 A second review read the changes from 8d28d20 to 637d32b that the first had not covered.
-The tester of each later fix read its changes. A third review read those from 05b60d3 to 5fed51f.
+The check of each later fix covered its changes. A third review read those from 05b60d3 to 5fed51f.
 Changes that only add assertions or follow a signature are not listed.
 
 | Change | Verdict |
