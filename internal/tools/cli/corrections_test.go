@@ -65,4 +65,6 @@ func TestCorrectionsShowInRowsAndInTheLedger(t *testing.T) {
 		assert.ElementsMatch(t, strings.Split(s.expand(expected), "\n"), listRows(filter), filter)
 		assert.Subset(t, listRows(""), listRows(filter))
 	}
+	// Other tests import an export of all accounts of this cluster, which a blocked one would refuse.
+	s.run(0, "account unblock --request-id @cleanup --shopper-id @bob")
 }
