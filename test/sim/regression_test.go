@@ -26,6 +26,7 @@ func TestDiskLossWhileThirdVoterIsDemoted(t *testing.T) {
 	t.Parallel()
 	for _, restartsSurvivor := range []bool{false, true} {
 		t.Run(fmt.Sprintf("restartsSurvivor=%t", restartsSurvivor), func(t *testing.T) {
+			t.Parallel()
 			const seed = 1
 			settings := drawScenario(seed)
 			settings.serverCount, settings.meta.DeadNodeDelay = 3, 2*time.Second

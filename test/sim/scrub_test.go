@@ -93,27 +93,31 @@ func (d *damagedShard) countReplicas(isSelected func(replica.Status) bool) (coun
 	return count
 }
 
-// The counts of paths are process-wide, so this test is not parallel.
+// The counts of paths are process-wide, so this test is not parallel. Its cases are, because none may add to the count.
 func TestScrubbingRepairsTwoReplicasWithoutStoppingTheShard(t *testing.T) {
+	forcedCount := coverage.GetCounts()["recovery_membership_forced"]
 	for _, ranks := range [][]int{{1}, {0}, {1, 2}, {0, 1}} {
 		for seed := range uint64(4) {
-			forcedCount := coverage.GetCounts()["recovery_membership_forced"]
-			runWithDamagedShard(t, seed+1, 10*time.Second, ranks, func(d *damagedShard) {
-				deadline, leaderTime := d.Now()+time.Minute, d.Now()
-				for ; d.checkRepaired() != nil; d.RunFor(5 * time.Millisecond) {
-					if d.countReplicas(func(status replica.Status) bool { return status.HasCommittedInTerm }) > 0 {
-						leaderTime = d.Now()
+			t.Run(fmt.Sprint("ranks ", ranks, " seed ", seed+1), func(t *testing.T) {
+				t.Parallel()
+				runWithDamagedShard(t, seed+1, 10*time.Second, ranks, func(d *damagedShard) {
+					deadline, leaderTime := d.Now()+time.Minute, d.Now()
+					for ; d.checkRepaired() != nil; d.RunFor(5 * time.Millisecond) {
+						if d.countReplicas(func(status replica.Status) bool { return status.HasCommittedInTerm }) > 0 {
+							leaderTime = d.Now()
+						}
+						require.Less(t, d.Now()-leaderTime, 100*time.Millisecond, "time without a leader")
+						require.Less(t, d.Now(), deadline, d.checkRepaired())
 					}
-					require.Less(t, d.Now()-leaderTime, 100*time.Millisecond, "time without a leader, with the ranks %v", ranks)
-					require.Less(t, d.Now(), deadline, "ranks %v: %v", ranks, d.checkRepaired())
-				}
+				})
+				require.Equal(t, forcedCount, coverage.GetCounts()["recovery_membership_forced"], "in this case or a concurrent one")
 			})
-			require.Equal(t, forcedCount, coverage.GetCounts()["recovery_membership_forced"], "ranks %v", ranks)
 		}
 	}
 }
 
 func TestScrubbingStopsNoShardWhoseReplicasAreAllDamaged(t *testing.T) {
+	t.Parallel()
 	runWithDamagedShard(t, 1, 10*time.Second, []int{0, 1, 2}, func(d *damagedShard) {
 		d.RunFor(15 * time.Second)
 		leader, _ := d.findServer(d.members[0].Address).findReplica(d.id, d.members[0].ID)
@@ -132,6 +136,7 @@ func TestScrubbingStopsNoShardWhoseReplicasAreAllDamaged(t *testing.T) {
 }
 
 func TestScrubbingKeepsADamagedVoterWhileAnotherIsDown(t *testing.T) {
+	t.Parallel()
 	runWithDamagedShard(t, 1, 10*time.Second, []int{1}, func(d *damagedShard) {
 		d.findServer(d.members[2].Address).Kill()
 		d.RunFor(30 * time.Second)

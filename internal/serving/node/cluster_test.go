@@ -65,6 +65,7 @@ func runSeeds(t *testing.T, scenario func(t *testing.T, c *cluster)) {
 	t.Parallel()
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
 			config := simenv.Config{SlowTaskRate: 0.001}
 			if testing.Verbose() {
 				config.Log, config.LogLevel = t.Output(), slog.LevelDebug
