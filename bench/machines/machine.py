@@ -33,10 +33,13 @@ def format_address(machine: str, port_offset: int = 0) -> str:
 
 
 def is_running(pid: int) -> bool:
+    """A killed process keeps its ports until its last thread has exited, which can be long after its first."""
     try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
+        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
     except OSError:
         return False
+    state, thread_count = fields[0], int(fields[17])
+    return state != "Z" or thread_count > 1
 
 
 def wait_until(condition, timeout_seconds: float) -> bool:
