@@ -113,6 +113,10 @@ func (n *hostName) hasAvailableGateway() bool {
 // preferListedGateways directs new requests to the gateways that the name lists, and removes each other one after its
 // last request. While no listed gateway is available, it prefers the others that accept connections, which may recover.
 func (n *hostName) preferListedGateways(hasAvailableGateway bool) {
+	// This precedes the removals. A request that found every gateway avoided would go to a random one, even of another cluster.
+	if hasAvailableGateway {
+		n.setListedAvoided(false)
+	}
 	hasUsableUnlisted := false
 	maps.DeleteFunc(n.gateways, func(address string, g *gateway) bool {
 		if slices.Contains(n.listedAddresses, address) {
@@ -126,9 +130,13 @@ func (n *hostName) preferListedGateways(hasAvailableGateway bool) {
 		n.client.removeGateway(g)
 		return true
 	})
+	n.setListedAvoided(hasUsableUnlisted)
+}
+
+func (n *hostName) setListedAvoided(isAvoided bool) {
 	for _, address := range n.listedAddresses {
 		if g := n.gateways[address]; g != nil {
-			g.isAvoided.Store(hasUsableUnlisted)
+			g.isAvoided.Store(isAvoided)
 		}
 	}
 }
