@@ -75,7 +75,7 @@ var lookupPool = sync.Pool{New: func() any { return &lookup{keys: make([]lookupK
 func (v *runView) Lookup(keys [][]byte, visit func(keyIndex int, cell Cell) bool) error {
 	state := lookupPool.Get().(*lookup)
 	state.cache = v.engine.cache
-	defer state.returnToPool()
+	defer state.returnToPool(min(len(keys), lookupBatchSize))
 	for start := 0; start < len(keys); start += lookupBatchSize {
 		state.findCandidates(v, keys[start:min(start+lookupBatchSize, len(keys))])
 		state.findPartitions()
@@ -87,10 +87,14 @@ func (v *runView) Lookup(keys [][]byte, visit func(keyIndex int, cell Cell) bool
 	return nil
 }
 
-func (l *lookup) returnToPool() {
+// returnToPool first drops the references to runs, each of which would keep its store in memory after that has closed.
+func (l *lookup) returnToPool(usedKeyCount int) {
+	for _, key := range l.keys[:usedKeyCount] {
+		clear(key.candidates[:cap(key.candidates)])
+	}
 	blockReadCount := 0
 	for _, cursor := range l.cursors {
-		blockReadCount, cursor.readCount = blockReadCount+cursor.readCount, 0
+		blockReadCount, cursor.readCount, cursor.run = blockReadCount+cursor.readCount, 0, nil
 	}
 	l.cursors = slices.DeleteFunc(l.cursors, func(cursor *cursor) bool { return cap(cursor.buffer)+cap(cursor.decompressed) > maxPooledBufferSize })
 	blockReads.Add(float64(blockReadCount))
