@@ -102,19 +102,18 @@ func TestCounterIsSellingWhileItsLocksMostlyCommit(t *testing.T) {
 	sales, lock := recentSales{}, &Lock{row: &Row{}}
 	lock.isStockDecrement = true
 	for range 8 {
-		require.False(t, sales.isSelling(lock.row, 0))
+		require.False(t, sales.isSelling(lock.row))
 		sales.addCommit(lock, 0)
 	}
-	require.True(t, sales.isSelling(lock.row, salesTimeout))
-	require.False(t, sales.isSelling(lock.row, salesTimeout+time.Millisecond))
+	require.True(t, sales.isSelling(lock.row))
 	for range 1000 {
 		sales.addCommit(lock, 0)
 	}
 	for range 33 {
-		require.True(t, sales.isSelling(lock.row, 0))
+		require.True(t, sales.isSelling(lock.row))
 		sales.addRollback(lock)
 	}
-	require.False(t, sales.isSelling(lock.row, 0))
+	require.False(t, sales.isSelling(lock.row))
 }
 
 func TestNewLeaderCountsTheRecentSalesOfEarlierLeaders(t *testing.T) {
@@ -123,30 +122,50 @@ func TestNewLeaderCountsTheRecentSalesOfEarlierLeaders(t *testing.T) {
 		idleTime  time.Duration
 		expected  kv.Status
 	}{
-		"eight recent sales": {8, salesTimeout / 2, kv.StatusReserved},
-		"seven recent sales": {7, salesTimeout / 2, MustWait},
-		"eight old sales":    {8, 2 * salesTimeout, MustWait},
+		"eight recent sales": {8, inheritedSalesAge / 2, kv.StatusReserved},
+		"seven recent sales": {7, inheritedSalesAge / 2, MustWait},
+		"eight old sales":    {8, 2 * inheritedSalesAge, MustWait},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h, clock := newHarness(t), keyspace.NewTimestamp(time.Unix(1000, 0))
 			h.evaluate(createCounter(1, testCase.saleCount+1))
 			h.evaluate(commit(1, 2))
-			sendPlacement := func() kv.Status {
-				clock += 2
-				command := decrement(clock, 1)
-				command.Op, command.Primary, command.MayExhaust = kv.OpPrewriteFirst, makeKey(fmt.Sprint("order ", clock)), true
-				return h.evaluate(command).Status
-			}
 			for range testCase.saleCount {
-				require.Equal(t, ok, sendPlacement())
+				require.Equal(t, ok, h.sendPlacement(&clock))
 				h.evaluate(commit(clock, clock+1))
 			}
 			h.apply()
 			h.changeLeader()
 			clock = keyspace.NewTimestamp(clock.Time().Add(testCase.idleTime))
-			require.Equal(t, ok, sendPlacement(), "the last unit")
-			require.Equal(t, testCase.expected, sendPlacement())
-			require.Equal(t, testCase.expected, sendPlacement(), "the sales count once")
+			require.Equal(t, ok, h.sendPlacement(&clock), "the last unit")
+			require.Equal(t, testCase.expected, h.sendPlacement(&clock))
+			require.Equal(t, testCase.expected, h.sendPlacement(&clock), "the sales count once")
 		})
 	}
+}
+
+func TestSoldOutItemIsStillSellingWhenItsHoldsExpire(t *testing.T) {
+	const stock = 8
+	h, clock := newHarness(t), keyspace.Timestamp(2)
+	h.evaluate(createCounter(1, stock))
+	h.evaluate(commit(1, 2))
+	for range stock {
+		require.Equal(t, ok, h.sendPlacement(&clock))
+		h.evaluate(commit(clock, clock+1))
+	}
+	h.now += time.Hour
+	require.Equal(t, kv.StatusOutOfBounds, h.sendPlacement(&clock))
+	clock += 2
+	increment := decrement(clock, -1)
+	increment.Bound = stock
+	require.Equal(t, ok, h.evaluate(increment).Status)
+	require.Equal(t, kv.StatusReserved, h.sendPlacement(&clock))
+}
+
+// sendPlacement advances clock, and prewrites a placement's decrement of one unit with that start_ts.
+func (h *harness) sendPlacement(clock *keyspace.Timestamp) kv.Status {
+	*clock += 2
+	command := decrement(*clock, 1)
+	command.Op, command.Primary, command.MayExhaust = kv.OpPrewriteFirst, makeKey(fmt.Sprint("order ", *clock)), true
+	return h.evaluate(command).Status
 }
