@@ -254,3 +254,17 @@ func TestShardsShareTheMemoryOfDistantDeadlines(t *testing.T) {
 		require.True(t, 0 <= delay && delay < 2*time.Second, delay)
 	}
 }
+
+func TestOrderThatTwoScansFindIsQueuedOnce(t *testing.T) {
+	var queue expiryQueue
+	for _, key := range []string{"a", "b", "a", "c", "b"} {
+		queue.enqueue([]byte(key), 1, 1, &queue.firstTries)
+	}
+	queue.removeFinished([]byte("c"), 1)
+	queue.slots[0].purge()
+	require.Equal(t, []string{"a", "b"}, slices.Collect(iterateKeys(queue.slots[0].keys)))
+	queue.enqueue([]byte("b"), 1, 1, &queue.firstTries)
+	queue.slots[0].purge()
+	require.Equal(t, []string{"a", "b"}, slices.Collect(iterateKeys(queue.slots[0].keys)))
+	require.Equal(t, 2, queue.firstTries.queuedBytes)
+}

@@ -1,6 +1,7 @@
 package expiry
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
@@ -23,26 +24,35 @@ func (q *expiryQueue) removeFinished(key []byte, expiry keyspace.Timestamp) {
 	}
 }
 
-// purge removes finishedKeys from keys.
+// purge removes finishedKeys and repetitions from keys. Two scans may find one order, whose two expiries would then conflict.
 func (s *expirySlot) purge() {
-	if len(s.finishedKeys) == 0 {
+	if len(s.finishedKeys) == 0 && !s.mayRepeatKeys {
 		return
 	}
-	text := string(s.finishedKeys) // The set's keys share its memory.
-	finished := map[string]struct{}{}
-	for reader := wire.NewReader(s.finishedKeys); reader.Len() > 0; {
-		size := len(reader.Bytes())
-		end := len(text) - reader.Len()
-		finished[text[end-size:end]] = struct{}{}
+	excluded := map[string]struct{}{}
+	for key := range iterateKeys(s.finishedKeys) {
+		excluded[key] = struct{}{}
 	}
 	kept := make([]byte, 0, max(len(s.keys)-len(s.finishedKeys), 0))
-	for reader := wire.NewReader(s.keys); reader.Len() > 0; {
-		key := reader.Bytes()
-		if _, isFinished := finished[string(key)]; isFinished {
+	for key := range iterateKeys(s.keys) {
+		if _, isExcluded := excluded[key]; isExcluded {
 			s.usage.queuedBytes -= len(key)
 		} else {
-			kept = wire.AppendBytes(kept, key)
+			kept, excluded[key] = wire.AppendBytes(kept, key), struct{}{}
 		}
 	}
-	s.keys, s.finishedKeys = kept, nil
+	s.keys, s.finishedKeys, s.mayRepeatKeys = kept, nil, false
+}
+
+// iterateKeys yields the length-prefixed keys of list, as parts of one copy of it.
+func iterateKeys(list []byte) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		text := string(list)
+		for reader := wire.NewReader(list); reader.Len() > 0; {
+			size := len(reader.Bytes())
+			if end := len(text) - reader.Len(); !yield(text[end-size : end]) {
+				return
+			}
+		}
+	}
 }

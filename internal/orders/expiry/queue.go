@@ -79,6 +79,8 @@ type expirySlot struct {
 	// keys have length prefixes. finishedKeys, in the same form, are still to be removed from them.
 	keys, finishedKeys []byte
 	openBatchCount     int
+	// mayRepeatKeys is set if a key has been added since the last purge.
+	mayRepeatKeys bool
 }
 
 func getSlotEnd(dueAt keyspace.Timestamp) keyspace.Timestamp {
@@ -106,6 +108,7 @@ func (q *expiryQueue) enqueue(key []byte, minExpiry, dueAt keyspace.Timestamp, u
 	}
 	slot := q.slots[index]
 	slot.keys, slot.minExpiry = wire.AppendBytes(slot.keys, key), min(slot.minExpiry, minExpiry)
+	slot.mayRepeatKeys = true
 	usage.queuedBytes += len(key)
 }
 
