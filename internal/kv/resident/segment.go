@@ -79,13 +79,17 @@ func (s *segment) countOverflow(key []byte, owner *bucket, difference int16) {
 	}
 }
 
-// removeEntry takes a result of findKey.
-func (s *segment) removeEntry(key []byte, owner *bucket, entryIndex int, budget *Budget) {
-	s.usedUnitCount -= computeWeight(owner.getEntry(entryIndex).countUnits())
+// removeEntry takes a result of findKey, and returns the entry's weight.
+func (s *segment) removeEntry(key []byte, owner *bucket, entryIndex int) (weight int) {
+	weight = computeWeight(owner.getEntry(entryIndex).countUnits())
+	s.usedUnitCount -= weight
 	s.countOverflow(key, owner, -1)
-	if owner.removeEntry(entryIndex); len(s.buckets) > 1 && s.usedUnitCount < minUnitsPerBucket*len(s.buckets) {
-		s.replace(s.copyEntries(nil, 0, budget), budget)
-	}
+	owner.removeEntry(entryIndex)
+	return weight
+}
+
+func (s *segment) isSparse() bool {
+	return len(s.buckets) > 1 && s.usedUnitCount < minUnitsPerBucket*len(s.buckets)
 }
 
 // addEntry adds a key that the segment lacks, unless that needs memory beyond the budget.

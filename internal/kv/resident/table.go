@@ -21,6 +21,8 @@ const (
 	// typicalEntrySize is how much of an entry is prefetched.
 	typicalEntrySize        = 40
 	maxPrefetchedProbeCount = 2
+	// maxCopiesPerRemoval paces the shrinking. Positions are uniform, so all segments become sparse within a moment.
+	maxCopiesPerRemoval = 2
 )
 
 // Budget is the memory that the tables of one process share. It is safe for concurrent use.
@@ -47,6 +49,8 @@ type Table struct {
 	firstSegment uint64
 	segments     []segment
 	probes       []probe
+	// removedUnitCount is the weight of the entries that were removed since a segment last shrank.
+	removedUnitCount int
 }
 
 // NewTable returns an empty table for the keys in a range, which must not be empty.
@@ -111,7 +115,7 @@ func (t *Table) Put(key, value []byte) {
 			former.setValue(value)
 			return
 		}
-		s.removeEntry(key, owner, index, t.budget)
+		t.removeEntry(s, key, owner, index)
 	}
 	if !isSmall {
 		return
@@ -135,7 +139,16 @@ func (t *Table) allocateSegment(index uint64) {
 func (t *Table) Delete(key []byte) {
 	s := t.getSegment(key)
 	if owner, index := s.findKey(key); owner != nil {
-		s.removeEntry(key, owner, index, t.budget)
+		t.removeEntry(s, key, owner, index)
+	}
+}
+
+// removeEntry takes a result of s.findKey, and shrinks s if it is sparse.
+func (t *Table) removeEntry(s *segment, key []byte, owner *bucket, entryIndex int) {
+	t.removedUnitCount += s.removeEntry(key, owner, entryIndex)
+	if s.isSparse() && s.usedUnitCount <= maxCopiesPerRemoval*t.removedUnitCount {
+		s.replace(s.copyEntries(nil, 0, t.budget), t.budget)
+		t.removedUnitCount = 0
 	}
 }
 

@@ -190,3 +190,21 @@ func TestAscendingKeysGrowOnlyTheFirstSegmentInSteps(t *testing.T) {
 	require.Less(t, sortedCount, unsortedCount/5)
 	require.InEpsilon(t, unsortedBytes, sortedBytes, 0.1)
 }
+
+func TestSegmentsShrinkOneAfterAnother(t *testing.T) {
+	const keyCount, windowSize = 400_000, 10_000
+	budget := NewBudget(1 << 30)
+	table := NewTable(testTable.Range(), budget)
+	for number := range keyCount {
+		table.Put(makeKey(number), nil)
+	}
+	fullBytes := budget.GetUsedBytes()
+	for start := 0; start < keyCount*7/8; start += windowSize {
+		formerBytes := budget.GetUsedBytes()
+		for number := start; number < start+windowSize; number++ {
+			table.Delete(makeKey(number))
+		}
+		require.Less(t, formerBytes-budget.GetUsedBytes(), fullBytes/4, "bytes freed by the deletions from key %d", start)
+	}
+	require.Less(t, budget.GetUsedBytes(), fullBytes/3, "bytes for an eighth of the keys")
+}
