@@ -13,7 +13,6 @@ const (
 	failoverTrace   = "test/sim/TestFailoverRefusesNothingAndItsBacklogYields"
 	batchingTrace   = "test/sim/TestCommandsShareMessagesAndEntriesUnderLoad"
 	burstTrace      = "test/sim/TestBurstQueuesAlsoAfterAnOverload"
-	slowSaleTrace   = "test/sim/TestOrdersAreAnsweredWhileUnitsReturnOnASlowNetwork"
 	sellingTrace    = "test/sim/TestOrdersForASellingItemWaitForNoLock"
 	returnTrace     = "test/sim/TestUnitsAreOnSaleOnceTheCallThatReturnedThemIsAnswered"
 	stockModelTest  = "internal/kv/mvcc/TestStockAnswersMatchModel"
@@ -52,7 +51,7 @@ var flowRules = []struct {
 	{"future waiters count", contentionTrace, edit{"kv/txn/admission.go", "t.keyWindow = window", ""}},
 	{"a waiter is refused, not unknown", contentionTrace, edit{"kv/txn/admission.go", `unreachable", ErrOverloaded`, `unreachable", ErrUnavailable`}},
 	{"restocks pass the waiters", contentionTrace, edit{"kv/txn/admission.go", " && !new(t.getMutation(i)).IsIncrement()", ""}},
-	{"a key's window outlasts its bursts", slowSaleTrace, edit{"kv/router/windows.go", ", Horizon: flow.KeyHorizon", ""}},
+	{"a key's window outlasts its bursts", "internal/kv/router/TestWindowOfAKeyOutlastsThePauseBetweenItsBursts", edit{"kv/router/windows.go", ", Horizon: flow.KeyHorizon", ""}},
 	{"S34 a selling item has no waiters", sellingTrace, edit{"kv/mvcc/stock_reserved.go", "e.isSelling(row, command.StartTS, now) &&", "now < 0 &&"}},
 	{"S34 own locks reject no order", stockModelTest, edit{"kv/mvcc/stock_reserved.go", " - r.getUnitsByPrimary()[ownHash]", ""}},
 	{"S34 younger locks reject no cart", stockModelTest, edit{"kv/mvcc/stock_reserved.go", "!command.AwaitsYoungerLocks ||", "true ||"}},
@@ -64,7 +63,7 @@ var flowRules = []struct {
 	{"S34 failing orders lock no scarce unit", "internal/kv/txn/TestScarceKeyIsGuardedOnlyWhileItsTransactionsBreakOtherRules", edit{"kv/txn/scarce_keys.go", "now < s.guardedUntil", "false"}},
 	{"a resent prewrite is rolled back", "internal/kv/txn/TestResentPrewriteThatCrossesItsRejectionLeavesNoLock", edit{"kv/txn/attempt.go", "reply.WasResent &&", "false &&"}},
 	{"small carts go first", "internal/kv/txn/TestSingleLineGetsTheLastUnitBeforeAnOlderCart", edit{"kv/txn/attempt.go", "maxPriorityOffset = 2000", "maxPriorityOffset = 0"}},
-	{"a key keeps a recent waiter", slowSaleTrace, edit{"base/flow/window.go", "w.MayExhaust && now >= w.nextStartAt", "false"}},
+	{"a key keeps a recent waiter", "internal/base/flow/TestFullWindowOfAKeyThatMaySellOutKeepsARecentWaiter", edit{"base/flow/window.go", "w.MayExhaust && now >= w.nextStartAt", "false"}},
 	{"a key's backlog yields", "internal/base/flow/TestQueueThatAKeyReleasesDoesNotOverloadAShard", edit{"base/flow/admission.go", "hasQueuedAtKey || ", ""}},
 	{"the lock timeout outlasts an orphan", "internal/kv/shard/TestLockTimeoutOutlastsTheWaitForAnOrphanedLock", edit{"kv/shard/lock_timeout.go", "2 * maxLockTimeout", "2 * lifetimeWindow"}},
 	{"a failure is shared", "internal/kv/txn/TestFailureOfALaterTransactionRejectsTheWaitersWithItsCondition", edit{"kv/txn/shared_failure.go", "!mutation.MayExhaust ||", "true ||"}},
@@ -79,7 +78,7 @@ var flowRules = []struct {
 	{"reads are bounded", "internal/kv/txn/TestReadsAreBounded", edit{"kv/txn/admission.go", ">= flow.MaxReadKeys", "< 0"}},
 	{"no resend into a backlog", "internal/kv/router/TestShardWithABacklogIsUnreachableUntilItDrains", edit{"base/flow/window.go", "now+backlogMemory*latency", "0"}},
 	{"no abort in a backlog", overloadTrace, edit{"base/flow/retry.go", "FailoverTimeout+backlogMemory*w.getBacklog(now)", "FailoverTimeout"}},
-	{"few probes into a backlog", overloadTrace, edit{"base/flow/retry.go", "w.getBacklog(now)/2", "0"}},
+	{"few probes into a backlog", "internal/base/flow/TestProbesAreRarerWhileAShardHasABacklog", edit{"base/flow/retry.go", "w.getBacklog(now)/2", "0"}},
 	{"few probes in all", "internal/kv/router/TestProbeRateIsBoundedWhenEveryShardIsSilent", edit{"base/flow/retry.go", "*probeIntervalPerShard", "*0"}},
 	{"saturated servers keep leading", "internal/network/health/TestOverloadRaisesSuspicionOnlyOfABrokenLink", edit{"network/health/observer.go", "if l.direct.cpu.IsBusy {", "if false {"}},
 	{"unapplied bytes", "internal/kv/shard/TestLeaderWithoutQuorumDropsPrewritesAtItsLimit", edit{"base/flow/leader.go", "> MaxUnappliedBytes", "< 0"}},

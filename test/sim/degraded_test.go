@@ -237,7 +237,7 @@ func TestLocksSettleAcrossABrokenLink(t *testing.T) {
 		require.Equal(s.t, stream.totalCount, stream.committedCount)
 		// The gateways' commits are lost from now on, so the shards must recover the attempts.
 		s.Intercept(func(message simenv.Message) bool {
-			if !slices.Contains(getAddresses(s.getGatewayHosts()), message.From) || !hasCommand(message, kv.Op.IsCommit) {
+			if !slices.Contains(getAddresses(s.getGatewayHosts()), message.From) || !hasCommand(message, isCommitOrList) {
 				return true
 			}
 			// A prewrite that shares a message with a commit is repeated with it, and would never arrive.
@@ -259,6 +259,8 @@ func TestLocksSettleAcrossABrokenLink(t *testing.T) {
 	})
 }
 
+func isCommitOrList(op kv.Op) bool { return op.IsCommit() || op.IsCommitList() }
+
 func hasCommand(message simenv.Message, isSelected func(kv.Op) bool) (isFound bool) {
 	if message.Channel == transport.ChannelShardRequest {
 		_ = kv.VisitBatches(message.Data, func(_ kv.SessionID, _ keyspace.ShardID, commands []byte) {
@@ -278,7 +280,7 @@ func removeCommits(request []byte) (remainder []byte) {
 		var retained []byte
 		for reader := wire.NewReader(commands); reader.Len() > 0 && command.Decode(&reader) == nil; {
 			size := len(commands) - reader.Len()
-			if !command.Op.IsCommit() {
+			if !isCommitOrList(command.Op) {
 				retained = append(retained, commands[:size]...)
 			}
 			commands = commands[size:]

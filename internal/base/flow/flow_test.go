@@ -259,6 +259,7 @@ func TestQueueThatAKeyReleasesDoesNotOverloadAShard(t *testing.T) {
 	}
 	now, queued.window, queued.hasFailed = 3*burstTimeout/2, shard, true
 	admission.Poll(now)
+	now += PollInterval // An unchanged window's queue is examined only after an interval.
 	admission.Poll(now)
 	unrelated := &request{window: shard, now: &now}
 	admission.Submit(now, unrelated, 1, PriorityHigh)
@@ -306,4 +307,22 @@ func TestQueueTimeoutOverloadsAWindowThatHasJustOpened(t *testing.T) {
 	require.Equal(t, 1, submitted.refusedCount)
 	window.Acquire()
 	require.Equal(t, StateOverloaded, window.GetState(now, PriorityHigh))
+}
+
+func TestFullWindowOfAKeyThatMaySellOutKeepsARecentWaiter(t *testing.T) {
+	for mayExhaust, expected := range map[bool]State{true: StateOpen, false: StateFull} {
+		key := Window{Floor: KeyFloor, MayExhaust: mayExhaust}
+		key.AcquireUnits(KeyFloor)
+		key.RecordStart(0)
+		require.Equal(t, StateFull, key.GetState(maxKeyStartInterval-1, PriorityHigh))
+		require.Equal(t, expected, key.GetState(maxKeyStartInterval, PriorityHigh))
+	}
+}
+
+func TestProbesAreRarerWhileAShardHasABacklog(t *testing.T) {
+	const latency = time.Second
+	shard := Window{Floor: ShardFloor}
+	shard.RecordLatency(0, latency)
+	require.Equal(t, latency/2, shard.GetMinProbeInterval(0, 1))
+	require.Equal(t, probeIntervalPerShard, shard.GetMinProbeInterval(backlogMemory*latency, 1))
 }

@@ -52,7 +52,7 @@ func TestWritesResumeAfterLeaderFailure(t *testing.T) {
 
 // The followers time out at different moments, so their turns do not keep their pre-votes apart.
 func TestPausedLeaderCausesNoSplitVote(t *testing.T) {
-	for seed := range uint64(40) {
+	for seed := range uint64(200) {
 		c := newCluster(t, clusterOptions{seed: seed})
 		c.nodes[1].JumpClock(c.DrawDuration(0, 200*time.Millisecond)) // The wall clock sets the phase of the ticks.
 		c.RunFor(time.Second)
