@@ -78,7 +78,12 @@ func shortenRetention(settings *scenario) {
 // The outage lasts many retention periods, through a restart of every server.
 func TestBackupCatchesUpAfterAnOutageOfTheDestination(t *testing.T) {
 	t.Parallel()
-	const outage = time.Minute
+	for _, outage := range []time.Duration{time.Minute, time.Hour} {
+		t.Run(outage.String(), func(t *testing.T) { checkCatchUpAfterOutage(t, outage) })
+	}
+}
+
+func checkCatchUpAfterOutage(t *testing.T, outage time.Duration) {
 	var outageTime time.Time
 	sale := runWithBackup(t, outage, shortenRetention, func(f *injector, sale *backedUpSale) {
 		sale.destination.failureRate = 1
@@ -89,7 +94,7 @@ func TestBackupCatchesUpAfterAnOutageOfTheDestination(t *testing.T) {
 		backup := f.getBackupStatus()
 		require.GreaterOrEqual(t, backup.LagMs, outage.Milliseconds())
 		require.Contains(t, backup.Error, errDestinationDown.Error())
-		require.Less(t, sale.destination.requestCount, 100, "no server should read its shards during the outage")
+		require.Less(t, sale.destination.requestCount, 100*int(outage/time.Minute), "no server should read its shards during the outage")
 		sale.destination.failureRate = 0
 		f.RunFor(maxBackupLag)
 		backup = f.getBackupStatus()
