@@ -156,6 +156,28 @@ func TestStalledGroupDoesNotPinSegments(t *testing.T) {
 	require.Equal(t, copyEntries(write.Entries), readAllEntries(t, n.log.OpenGroup(stalled)))
 }
 
+func TestNoGroupIsRelocatedBehindOneThatStays(t *testing.T) {
+	n, large, small, busy := newTestNode(t, 1), newGroupID(1), newGroupID(2), newGroupID(3)
+	const entrySize = 3000
+	entryCount := uint64(n.log.config.SizeBudget / entrySize)
+	for index := uint64(1); index <= entryCount/2; index++ {
+		n.appendAndWait(large, newEntryWrite(index, entrySize))
+	}
+	n.appendAndWait(small, newEntryWrite(1, entrySize))
+	busyIndex, firstPosition := uint64(0), n.log.OpenGroup(small).GetWrittenSizeAt(0)
+	writeBusyGroup := func() {
+		for range 2 * entryCount {
+			busyIndex++
+			n.appendAndWait(busy, Write{Entries: newEntryWrite(busyIndex, entrySize).Entries, Truncate: busyIndex})
+		}
+	}
+	writeBusyGroup()
+	require.Equal(t, firstPosition, n.log.OpenGroup(small).GetWrittenSizeAt(0))
+	n.appendAndWait(large, Write{Truncate: entryCount / 2})
+	writeBusyGroup()
+	require.Greater(t, n.log.OpenGroup(small).GetWrittenSizeAt(0), firstPosition)
+}
+
 func TestDroppedHandleIsInert(t *testing.T) {
 	n, id := newTestNode(t, 1), newGroupID(1)
 	n.appendAndWait(id, newEntryWrite(1, 10))

@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -145,16 +146,27 @@ func (l *Log) planRelocations() (relocations []relocation) {
 	}
 	// Copying at most a quarter of the budget keeps the copies from exceeding it again.
 	remainingSize := min(l.config.SizeBudget/4, maxRelocationSize)
-	for _, g := range l.groups {
-		if g.getFirstPinnedIndex() <= g.getLastIndex() && g.getEntry(g.getLastIndex()).position <= boundary && g.size <= remainingSize {
-			remainingSize -= g.size
-			relocations = append(relocations, relocation{
-				group: g, version: g.version, firstIndex: g.getFirstPinnedIndex(), lastIndex: g.getLastIndex(),
-				skipsDamage: g.relocationFailureCount >= maxRelocationFailureCount,
-			})
+	for _, g := range l.listGroupsByOldestEntry() {
+		// A group that stays keeps all later segments, so further copies would only add to them.
+		if g.getEntry(g.getLastIndex()).position > boundary || g.size > remainingSize {
+			break
 		}
+		remainingSize -= g.size
+		relocations = append(relocations, relocation{
+			group: g, version: g.version, firstIndex: g.getFirstPinnedIndex(), lastIndex: g.getLastIndex(),
+			skipsDamage: g.relocationFailureCount >= maxRelocationFailureCount,
+		})
 	}
 	return relocations
+}
+
+// listGroupsByOldestEntry returns the groups that pin a segment.
+func (l *Log) listGroupsByOldestEntry() []*Group {
+	groups := slices.DeleteFunc(slices.Clone(l.groups), func(g *Group) bool { return g.getFirstPinnedIndex() > g.getLastIndex() })
+	slices.SortStableFunc(groups, func(a, b *Group) int {
+		return cmp.Compare(a.getEntry(a.getFirstPinnedIndex()).position, b.getEntry(b.getFirstPinnedIndex()).position)
+	})
+	return groups
 }
 
 // finishRelocation appends the entries over themselves. They share a frame, so
