@@ -44,6 +44,8 @@ type Host struct {
 	hasDiskFault    atomic.Bool
 	hasApplyBacklog atomic.Bool
 	isLogBacklogged atomic.Bool
+	// hasCheckpointBacklog is the result of checkCheckpointBacklog.
+	hasCheckpointBacklog atomic.Bool
 	// hasFailedSnapshot reports a replica that still needs a snapshot which the disk did not take.
 	hasFailedSnapshot atomic.Bool
 	// isLogStalled stops the messages whose responses would pile up behind a write.
@@ -219,6 +221,7 @@ func (h *Host) tick() {
 	h.checkDisk()
 	h.superviseHealth()
 	h.checkApplyBacklog()
+	h.checkCheckpointBacklog()
 	h.sendHeartbeats()
 	h.detectFailures()
 	h.supervisePeerWatch()

@@ -120,7 +120,7 @@ func (r *replica) receiveFromLeader(sender keyspace.Replica, message *raftpb.Mes
 			r.requestMembership(sender)
 		}
 	}
-	isFull := r.host.isLogBacklogged.Load() || r.hasLongApplyBacklog()
+	isFull := r.host.isLogBacklogged.Load() || r.hasLongApplyBacklog() || r.shard != keyspace.MetaShardID && r.host.hasCheckpointBacklog.Load()
 	if isFull && len(message.Entries) > 0 || message.GetType() == raftpb.MsgApp && r.host.isLogStalled.Load() {
 		pathAppendRefused.Record()
 		return
