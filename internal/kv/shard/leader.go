@@ -34,6 +34,8 @@ type leader struct {
 	clients map[client]time.Duration
 	// group is the scratch space of handleGroup.
 	group [mvcc.GroupSize]request
+	// delayedRestoreBytes is the size of the lists that wait for restoreDelay.
+	delayedRestoreBytes int
 
 	barrier
 	loader

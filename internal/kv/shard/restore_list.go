@@ -9,16 +9,27 @@ import (
 	"github.com/jorvik-market/jorvik/internal/kv/mvcc"
 )
 
-// restoreDelay slows a restore to the pace of a lagging follower. It ends before the router repeats the command.
-const restoreDelay = flow.ResendInterval * 3 / 4
+const (
+	// restoreDelay slows a restore to the pace of a lagging follower. It ends before the router repeats the command.
+	restoreDelay = flow.ResendInterval * 3 / 4
+	// maxDelayedRestoreBytes makes that pace independent of the number of callers.
+	maxDelayedRestoreBytes = 2 << 20
+)
 
 func (l *leader) startRestoreList(r *request) {
 	if !l.machine.group.HasLaggingFollower() {
 		l.restoreListed(r)
 		return
 	}
+	if l.delayedRestoreBytes >= maxDelayedRestoreBytes {
+		return // The router sends it again.
+	}
 	delayed := *r
-	l.machine.loop.After(restoreDelay, func() { l.run(func() { l.restoreListed(&delayed) }) })
+	l.delayedRestoreBytes += len(delayed.Value)
+	l.machine.loop.After(restoreDelay, func() {
+		l.delayedRestoreBytes -= len(delayed.Value)
+		l.run(func() { l.restoreListed(&delayed) })
+	})
 }
 
 // restoreListed evaluates an OpRestore for each row that r lists. The reply has the indexes of the rows that need a command of their own.

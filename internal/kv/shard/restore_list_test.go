@@ -68,3 +68,26 @@ func TestRestoreListWaitsWhileAFollowerLags(t *testing.T) {
 	h.requireStatus(kv.StatusOK, id)
 	h.requireStatus(kv.StatusExists, h.send(newCommand(kv.OpInspect, row.Key, 0)))
 }
+
+func TestLaggingFollowerBoundsTheRateOfRestoreLists(t *testing.T) {
+	const listCount, valueSize = 100, 60 << 10
+	h := newHarness(t, 2)
+	h.hasLaggingFollower = true
+	countAnsweredLists := func() int {
+		formerCount := len(h.replies)
+		for index := range listCount {
+			row := newRestoredValue(fmt.Sprint(index))
+			row.Value = make([]byte, valueSize)
+			command := newCommand(kv.OpRestoreList, row.Key, 0)
+			command.Value = kv.RestoreList{}.Append(&row)
+			h.send(command)
+		}
+		h.RunFor(flow.ResendInterval)
+		return len(h.replies) - formerCount
+	}
+	for range 2 {
+		require.InDelta(t, 2<<20/valueSize, countAnsweredLists(), 1)
+	}
+	h.hasLaggingFollower = false
+	require.Equal(t, listCount, countAnsweredLists())
+}
