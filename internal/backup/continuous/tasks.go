@@ -143,7 +143,7 @@ func (s *Service) startTask(t *hostedTask) {
 	case err != nil:
 		finish(nil, err)
 	case t.IsRestore:
-		startRestoreTask(s, t, store, finish)
+		startRestoreTask(s, t, retryingStore{store}, finish)
 	default:
 		startCaptureTask(s, t, store, finish)
 	}
