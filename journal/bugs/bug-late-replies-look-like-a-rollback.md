@@ -11,9 +11,13 @@ a directory that named that leader for as long, and no call for the shard after 
 
 **Failed.** Counting a reply only after a probe. Idle shards get none, so an independent check saw a real rollback of half of the servers reported in 1 of 19 runs instead of 16.
 
-**What remains.** The false report is still possible if, in addition, the new leader answers once and then no leader among the replicas in the directory answers for 5 s.
+**What remained.** The false report was still possible if, in addition, the new leader answers once and then no leader among the replicas in the directory answers for 5 s.
 An independent check showed that on real processes in 2 of 5 runs, with replies 8 s late (`TestKnownBugLateRepliesDuringAPartitionLookLikeARollback`). 838b2c3 has no such check.
 A probe has no ID, so a reply does not show whether its request followed the newer election. Adding one changes the protocol, and was not tried. The check stays, because without it a gateway stays ready after a real rollback.
+
+**Second fix.** A command has an ID, so the protocol needed no change. After the 5 s the router sends that leader `OpGetStatistics`, with the highest known term in its ID, and reports only an
+answer to it in an earlier term. A quorum confirms a leader after a command has arrived (S5), so no delay can produce that answer. It costs a real rollback's report one round trip.
+The known bug's test is now `TestLateRepliesDuringAPartitionAreNoRollback`. In the two tests of a real rollback, the mock leader now answers that command, as a real one does.
 
 The review found no ordinary fault that triggers the other checks:
 

@@ -25,6 +25,7 @@ type decodedReply struct {
 
 // replyMessage is the state of one call of HandleReplies.
 type replyMessage struct {
+	from   keyspace.Address
 	header kv.ReplyHeader
 	source *shard
 	// hasSample and hasWrite are set once a reply has updated the router's latency and its commit report.
@@ -36,7 +37,7 @@ type replyMessage struct {
 func (r *Router) HandleReplies(from keyspace.Address, header kv.ReplyHeader, replies []byte) (hasValues bool) {
 	const lookahead = 2 * prefetch.MaxBytes
 	prefetch.Slice(replies[:min(len(replies), lookahead)])
-	message := replyMessage{header: header, source: r.shardByID[header.Shard]}
+	message := replyMessage{from: from, header: header, source: r.shardByID[header.Shard]}
 	if message.source == nil || header.Term > message.source.term && r.reportLostCommit(from, header) {
 		return false
 	}
@@ -92,6 +93,7 @@ func (r *Router) prefetchHandler(reply *decodedReply) {
 func (r *Router) handleReply(message *replyMessage, id kv.RequestID, reply *kv.Reply) {
 	answered := r.requests.find(id &^ kv.WaitNotice)
 	if answered == nil {
+		r.handleUnmatchedReply(message, id)
 		return
 	}
 	if id&kv.WaitNotice != 0 {

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/wire"
+	"github.com/jorvik-market/jorvik/internal/kv"
 )
 
 // rollbackReplyCount replies, scanInterval apart, span much more time than a deposed leader needs to step down.
@@ -21,7 +23,7 @@ type olderTermReplies struct {
 	nextCountAt time.Duration
 }
 
-// observeOlderTerm reports a leader that the directory names, and that keeps answering in a superseded term.
+// observeOlderTerm checks a leader that the directory names, and that keeps answering in a superseded term.
 func (r *Router) observeOlderTerm(source *shard, from keyspace.Address, term uint64) {
 	replies := &source.olderTermReplies
 	if from != source.route.Leader || r.now < replies.nextCountAt {
@@ -34,7 +36,31 @@ func (r *Router) observeOlderTerm(source *shard, from keyspace.Address, term uin
 			r.sendProbe(source.route.ID, member.Address)
 		}
 	}
-	if reporter, isReporter := r.config.Directory.(RollbackReporter); isReporter && replies.count == rollbackReplyCount {
-		reporter.ReportRollback(fmt.Errorf("%s leads shard %d in term %d, but the shard has had a leader in term %d", from, source.route.ID, term, source.term))
+	if replies.count >= rollbackReplyCount {
+		r.sendTermCheck(source, from)
+	}
+}
+
+// getTermCheckID returns the ID of a command that is sent while term is the highest known. No request has its slot.
+func getTermCheckID(term uint64) kv.RequestID {
+	return kv.RequestID(term)<<slotBits | (1<<slotBits - 1)
+}
+
+func (r *Router) sendTermCheck(target *shard, to keyspace.Address) {
+	start := r.beginBatch(target.route.ID)
+	r.message = kv.AppendCall(r.message, getTermCheckID(target.term), kv.OpGetStatistics, 0, target.route.Range.Start.Key(), nil)
+	wire.EndSection(r.message, start)
+	r.sendMessage(to)
+}
+
+// handleUnmatchedReply reports a term check that was answered in an earlier term than that of its ID. No delay
+// explains that, because a quorum confirms a leader after the command has arrived (S5).
+func (r *Router) handleUnmatchedReply(message *replyMessage, id kv.RequestID) {
+	source, term, checkedTerm := message.source, message.header.Term, uint64(id>>slotBits)
+	if id != getTermCheckID(checkedTerm) || term >= checkedTerm || source.olderTermReplies.count < rollbackReplyCount {
+		return
+	}
+	if reporter, isReporter := r.config.Directory.(RollbackReporter); isReporter {
+		reporter.ReportRollback(fmt.Errorf("%s leads shard %d in term %d, but the shard has had a leader in term %d", message.from, source.route.ID, term, checkedTerm))
 	}
 }
