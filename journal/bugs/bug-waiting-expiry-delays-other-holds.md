@@ -26,6 +26,7 @@ On commit bac90b4 the longest delays were 1.4, 0.69 and 0.52 s, against 2.4, 1.0
 
 None is included. With the whole window a wave of expiries would make orders queue, and a longer window lengthens every backlog beyond the silence that marks
 a failed leader. A window that follows the latency needs the latency without a backlog, which a gateway cannot observe during an overload.
+The monitor's probes have since supplied it ([slow-networks.md](../slow-networks.md)).
 
 **Cost.** One unfinished transaction retains its batch, so a shard may retain 128 batches instead of 8: 1.28 s of its expiries, at about 1 KB each (calculated).
 Increments reach a sold-out item steadily instead of every 200 ms.

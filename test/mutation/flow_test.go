@@ -26,7 +26,7 @@ var flowRules = []struct {
 	name, test string
 	edit       edit
 }{
-	{"window", overloadTrace, edit{"base/flow/window.go", "w.openCount < w.getLimit(now)>>min(priority, PriorityLow)", "true"}},
+	{"window", overloadTrace, edit{"base/flow/window.go", "w.openCount < w.getPriorityLimit(now, priority)", "true"}},
 	{"window grows", "test/sim/TestWindowGrowsBeyondItsFloorOnASlowNetwork", edit{"base/flow/window.go", "w.answeredCount += count", ""}},
 	{"floor shrinks", overloadTrace, edit{"base/flow/window.go", "w.floorCut+unusedCount+1", "0*unusedCount"}},
 	{"floor returns", "internal/base/flow/TestFloorReturnsAfterABacklog", edit{"base/flow/window.go", "w.floorCut-1", "w.floorCut"}},
@@ -45,7 +45,8 @@ var flowRules = []struct {
 	{"a failover gets longer", failoverTrace, edit{"base/flow/admission.go", "stallTimeout = 2 * time.Second", "stallTimeout = time.Second"}},
 	{"a failover's backlog yields", failoverTrace, edit{"base/flow/admission.go", "priority = priorityDeferred", ""}},
 	{"an overload refuses that backlog", "internal/base/flow/TestDeferredTransactionDoesNotOutwaitAnOverload", edit{"base/flow/admission.go", " || state == StateOverloaded:", ":"}},
-	{"imports yield", "test/sim/TestImportYieldsToOrders", edit{"base/flow/window.go", ">>min(priority, PriorityLow)", ""}},
+	{"imports yield", "test/sim/TestImportYieldsToOrders", edit{"base/flow/window.go", "priority == PriorityHigh {", "true {"}},
+	{"round trips are no backlog", "test/sim/TestNoOrderIsRefusedOnAVerySlowNetwork", edit{"kv/router/failover.go", "r.updateRoundTrip()", ""}},
 	{"waiters are no backlog", contentionTrace, edit{"kv/router/windows.go", "r.moveToWindow(waiter, &key.window, !waiter.isWaiting)", ""}},
 	{"waiters are bounded", contentionTrace, edit{"kv/router/windows.go", "len(r.contendedKeys) > 0", "false"}},
 	{"future waiters count", contentionTrace, edit{"kv/txn/admission.go", "t.keyWindow = window", ""}},

@@ -258,7 +258,7 @@ func (c *cluster) startGateway(g *gateway) {
 		monitor: c.oracleMonitor,
 	}
 	config := txn.Config{
-		Runtime: process, Network: g.monitor, Directory: g.metaClient, Oracle: oracle, IsSlow: g.monitor.IsSuspect,
+		Runtime: process, Network: g.monitor, Directory: g.metaClient, Oracle: oracle, Links: g.monitor,
 		LoopCount: c.scenario.coordinatorLoopCount, AbandonRate: c.scenario.abandonRate, Timeout: c.scenario.coordinatorTimeout,
 		IsFastCommitDisabled: c.DrawBool(c.scenario.classicGatewayRate),
 	}

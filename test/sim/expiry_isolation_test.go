@@ -92,9 +92,8 @@ func TestHoldDoesNotWaitForTheNextScan(t *testing.T) {
 	})
 }
 
-// This test passes while the bug exists: the limits on open expiries allow the promised rate only while each is fast.
-func TestKnownBugSlowExpiriesFallBehindThePromisedRate(t *testing.T) {
-	runOverloadWithSeed(t, 1, 3, 1, time.Microsecond, func(o *overload) {
+func TestExpiriesKeepThePromisedRateOnASlowNetwork(t *testing.T) {
+	runLongTrace(t, func(o *overload) {
 		const orderCount, promisedRate, saleDuration = 100_000, 250_000, 4 * time.Second
 		o.enableExpiry(0)
 		nextDeadline := o.Now() + saleDuration + time.Second
@@ -109,6 +108,6 @@ func TestKnownBugSlowExpiriesFallBehindThePromisedRate(t *testing.T) {
 		o.RunFor(5 * time.Second)
 		longestDelay := o.measureExpiryDelays()["item-0"]
 		o.t.Logf("expiry delay %v", longestDelay)
-		require.Greater(o.t, longestDelay, 2*time.Second, "the bug is gone; update docs/known-issues.md")
+		require.Less(o.t, longestDelay, 2*time.Second, "longest delay of an expiry")
 	})
 }

@@ -93,7 +93,7 @@ func TestOrdersAreAnsweredWhileUnitsReturnOnASlowNetwork(t *testing.T) {
 		"one item, 20 ms": {1, 1, 8000, 600, 20 * time.Millisecond},
 		"one item, 30 ms": {1, 1, 8000, 600, 30 * time.Millisecond},
 		"one item, 40 ms": {1, 1, 8000, 600, 40 * time.Millisecond},
-		"one item, 50 ms": {1, 1, 4000, 600, 50 * time.Millisecond},
+		"one item, 50 ms": {1, 1, 8000, 600, 50 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runLongTrace(t, func(o *overload) { o.requireAnswers(test) })
@@ -101,20 +101,12 @@ func TestOrdersAreAnsweredWhileUnitsReturnOnASlowNetwork(t *testing.T) {
 	}
 }
 
-// One seed in six refuses orders, as in TestKnownBugOrdersAreRefusedOnAVerySlowNetwork. None is unknown, and every hold expires.
-func TestMostOrdersAreAnsweredWhileUnitsReturnOnAVerySlowNetwork(t *testing.T) {
+// An answer takes longer than flow.Horizon without any backlog.
+func TestNoOrderIsRefusedOnAVerySlowNetwork(t *testing.T) {
 	runLongTrace(t, func(o *overload) {
-		refusedCount, _ := o.runUnpaidSale(unpaidSale{1, 1, 8000, 600, 50 * time.Millisecond})
-		require.Less(o.t, refusedCount, o.streams[0].totalCount/4, "refused orders")
-	})
-}
-
-// This test passes while the bug exists: a shard's window cannot grow while an answer takes longer than flow.Horizon.
-func TestKnownBugOrdersAreRefusedOnAVerySlowNetwork(t *testing.T) {
-	runOverloadWithSeed(t, 1, 3, 1, time.Microsecond, func(o *overload) {
 		o.SetNetworkConditions(simenv.NetworkConditions{MaxDelay: 50 * time.Millisecond})
 		stream := o.startStream(newItemShape(formatID("item", 0)), 40_000, 5*time.Second)
-		require.NotEmpty(t, stream.getLatencies(0, codes.ResourceExhausted), "the bug is gone; update docs/known-issues.md")
+		require.Empty(o.t, stream.getLatencies(0, codes.ResourceExhausted), "refused orders")
 	})
 }
 

@@ -11,7 +11,7 @@ import (
 func TestLimitsAreConsistent(t *testing.T) {
 	const timeout = TransactionTimeout
 	// A lock lives for its prewrite, the primary's commit and its own.
-	const lockLifetime = 3 * (MaxLatency + maxFanOutGatherTime)
+	const lockLifetime = 3 * (MaxLatency + maxTransitTime + maxFanOutGatherTime)
 	for reason, pair := range map[string][2]time.Duration{
 		"gathering alone would fill a window":                  {maxFanOutGatherTime, Horizon + 1},
 		"a full window would cut its own floor":                {2 * Horizon, MaxLatency},
@@ -325,4 +325,18 @@ func TestProbesAreRarerWhileAShardHasABacklog(t *testing.T) {
 	shard.RecordLatency(0, latency)
 	require.Equal(t, latency/2, shard.GetMinProbeInterval(0, 1))
 	require.Equal(t, probeIntervalPerShard, shard.GetMinProbeInterval(backlogMemory*latency, 1))
+}
+
+func TestWindowDoesNotCountTheRoundTripsAsBacklog(t *testing.T) {
+	const answerInterval, duration = 10 * time.Microsecond, 3 * time.Second
+	for roundTrip, transitTime := range map[time.Duration]time.Duration{0: 0, Horizon / 2: Horizon, time.Second: maxTransitTime} {
+		var window Window
+		window.SetRoundTrip(roundTrip)
+		for now := time.Duration(0); now < duration; now += answerInterval {
+			window.Acquire()
+			window.Release(now, true)
+		}
+		require.InEpsilon(t, int((transitTime+Horizon)/answerInterval), window.getPriorityLimit(duration, PriorityHigh), 0.1)
+		require.InEpsilon(t, int((transitTime+Horizon/2)/answerInterval), window.getPriorityLimit(duration, PriorityLow), 0.1)
+	}
 }

@@ -9,6 +9,10 @@ const (
 	// Horizon is the backlog that a Window allows, beyond its floor.
 	Horizon    = 150 * time.Millisecond
 	decaySteps = 16
+	// maxTransitTime bounds the backlog where a full link, and not its length, causes the round trip.
+	maxTransitTime = 2 * Horizon
+	// Answers count twice only while the limit is below maxGrowthFactor times the open work.
+	maxGrowthFactor = 3
 	// MaxLatency is the backlog from which floors shrink, down to minFloor.
 	MaxLatency = 3 * Horizon
 	minFloor   = 8
@@ -69,12 +73,14 @@ const (
 )
 
 // Window limits the open work at one resource to what that resource answered in
-// the last Horizon, plus Floor. By Little's law its backlog is then Horizon, however
+// the last Horizon and transit time, plus Floor. By Little's law its backlog is then Horizon, however
 // many loops share it. While answers are faster, the limit doubles per round trip.
 type Window struct {
 	Floor int
 	// Horizon, unless zero, replaces the constant.
 	Horizon time.Duration
+	// transitTime is the part of an answer's latency that the network takes, and that is no backlog.
+	transitTime time.Duration
 	// MayExhaust marks a key whose rejection of one waiter also rejects the transactions that were queued before it started.
 	MayExhaust bool
 	// rejectsUntil is rejectionMemory after the last rejection of such a key.
@@ -89,13 +95,18 @@ type Window struct {
 	openCount          int
 	// changeCount counts the calls that may have opened the window.
 	changeCount uint32
-	// answeredCount decays exponentially, with Horizon as its time constant.
+	// answeredCount decays exponentially, with getMemory as its time constant.
 	answeredCount int
 	nextDecayAt   time.Duration
 	// floorCut is what RecordLatency has taken from Floor.
 	floorCut int
 	// backlogEnd encodes the highest recent latency, for IsResendDue.
 	backlogEnd time.Duration
+}
+
+// SetRoundTrip takes the network's round trip. An answer needs one to the leader, and one to its followers.
+func (w *Window) SetRoundTrip(roundTrip time.Duration) {
+	w.transitTime = min(2*roundTrip, maxTransitTime)
 }
 
 // Acquire adds a unit of open work, whatever the state.
@@ -133,13 +144,18 @@ func (w *Window) RecordStart(now time.Duration) { w.nextStartAt = now + maxKeySt
 // RecordLatency takes the latency of an answer that waited for no lock. The floors
 // of many loops can add up to any backlog, so a late answer cuts the floor to what is
 // in use, less one. Each prompt answer restores one unit.
+//
+// A window grows once per transit time. So an answer counts twice while that time, and no backlog, makes up most of its latency.
 func (w *Window) RecordLatency(now, latency time.Duration) {
 	w.backlogEnd = max(w.backlogEnd, now+backlogMemory*latency)
-	if latency < Horizon {
+	if latency -= w.transitTime; latency < Horizon {
 		w.floorCut = max(w.floorCut-1, 0)
 	} else if latency >= MaxLatency {
 		unusedCount := max(w.getLimit(now)-w.openCount, 0)
 		w.floorCut = min(w.floorCut+unusedCount+1, w.Floor-minFloor)
+	}
+	if latency < min(w.transitTime, Horizon/2) && w.Floor+w.answeredCount < maxGrowthFactor*w.openCount {
+		w.answeredCount++
 	}
 }
 
@@ -169,7 +185,7 @@ func (w *Window) GetState(now time.Duration, priority Priority) State {
 	switch {
 	case w.isSuspect && now-w.suspectedAt >= MaxLatency:
 		return StateStalled
-	case !w.isSuspect && w.openCount < w.getLimit(now)>>min(priority, PriorityLow):
+	case !w.isSuspect && w.openCount < w.getPriorityLimit(now, priority):
 		return StateOpen
 	case w.MayExhaust && now >= w.nextStartAt:
 		return StateOpen
@@ -180,8 +196,19 @@ func (w *Window) GetState(now time.Duration, priority Priority) State {
 	}
 }
 
+// getPriorityLimit leaves half of the floor and of the backlog to PriorityHigh.
+func (w *Window) getPriorityLimit(now time.Duration, priority Priority) int {
+	limit := w.getLimit(now)
+	if priority == PriorityHigh {
+		return limit
+	}
+	return (limit + int(time.Duration(w.answeredCount)*w.transitTime/w.getMemory())) / 2
+}
+
+func (w *Window) getMemory() time.Duration { return cmp.Or(w.Horizon, Horizon) + w.transitTime }
+
 func (w *Window) getLimit(now time.Duration) int {
-	for ; w.nextDecayAt <= now; w.nextDecayAt += cmp.Or(w.Horizon, Horizon) / decaySteps {
+	for ; w.nextDecayAt <= now; w.nextDecayAt += w.getMemory() / decaySteps {
 		if w.answeredCount -= (w.answeredCount + decaySteps - 1) / decaySteps; w.answeredCount == 0 {
 			w.nextDecayAt = now
 		}

@@ -125,6 +125,7 @@ func (r *Router) tick() {
 		r.scannedAt = r.now
 		r.scanRequests()
 		r.pruneContendedKeys()
+		r.updateRoundTrip()
 	}
 	if r.requests.getCount() > 0 || len(r.contendedKeys) > 0 {
 		r.startTicking()
@@ -149,7 +150,7 @@ func (r *Router) checkLeader(target *shard, minProbeInterval time.Duration) {
 		if silence >= flow.ResendInterval {
 			r.config.Directory.Refresh(target.route.Range.Start)
 		}
-	case sinceProbe >= maxProbeInterval && r.config.IsSlow != nil && r.config.IsSlow(target.leader):
+	case sinceProbe >= maxProbeInterval && r.config.Links != nil && r.config.Links.IsSuspect(target.leader):
 		// Its late replies keep it from being silent, and the news of its successor queues behind them.
 		target.probedAt = r.now
 		for _, member := range target.route.Replicas {

@@ -43,8 +43,16 @@ type Config struct {
 	// RunTask runs a timer's task the way that the owner runs its own, which
 	// includes a later call of Flush.
 	RunTask func(task func())
-	// IsSlow, if not nil, reports a server that answers much later than the others.
-	IsSlow func(keyspace.Address) bool
+	// Links may be nil.
+	Links Links
+}
+
+// Links is what the process has measured of its connections to the servers. It is safe for concurrent use.
+type Links interface {
+	// IsSuspect reports a server that answers much later than the others.
+	IsSuspect(keyspace.Address) bool
+	// GetRoundTrip returns the usual round trip to a server, without any backlog of commands.
+	GetRoundTrip() time.Duration
 }
 
 // Router sends commands for one loop.

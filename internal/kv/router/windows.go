@@ -109,3 +109,13 @@ func (r *Router) pruneContendedKeys() {
 		}
 	}
 }
+
+func (r *Router) updateRoundTrip() {
+	if r.config.Links == nil {
+		return
+	}
+	roundTrip := r.config.Links.GetRoundTrip()
+	for _, known := range r.shards {
+		known.window.SetRoundTrip(roundTrip)
+	}
+}

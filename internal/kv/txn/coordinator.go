@@ -26,8 +26,8 @@ type Config struct {
 	Network   transport.Network
 	Directory router.Directory
 	Oracle    Oracle
-	// IsSlow is that of router.Config.
-	IsSlow func(keyspace.Address) bool
+	// Links is that of router.Config.
+	Links router.Links
 	// FastLayout is needed on servers.
 	FastLayout FastLayout
 	// GetLossTimestamp is needed on servers. It returns the oracle's first timestamp after the last accepted loss

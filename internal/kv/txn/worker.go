@@ -48,7 +48,7 @@ func newWorker(config *Config, workerLoop loop.Loop, session kv.SessionID) *work
 	w.queues.Timeout = config.Timeout
 	w.router = router.New(router.Config{
 		Loop: workerLoop, Network: config.Network, Directory: config.Directory,
-		Session: session, RunTask: w.run, IsSlow: config.IsSlow,
+		Session: session, RunTask: w.run, Links: config.Links,
 	})
 	return w
 }

@@ -311,3 +311,20 @@ func TestBackoffDoublesWithEachRelapse(t *testing.T) {
 	now += 2 * maxBackoff
 	require.Equal(t, minBackoff, measureBackoff())
 }
+
+func TestRoundTripFollowsTheNetworkAndNotTheServersLoad(t *testing.T) {
+	o := newObservation(3)
+	requireRoundTrip := func(expected time.Duration, getDelay func(Probe) time.Duration) {
+		t.Helper()
+		o.run(time.Second, getDelay)
+		actual, _ := o.GetRoundTrip(o.now)
+		require.Equal(t, expected, actual)
+	}
+	delayAll := func(Probe) time.Duration { return lateDelay }
+	requireRoundTrip(lateDelay, delayAll)
+	requireRoundTrip(usualDelay, o.delayFirst(lateDelay, lateDelay))
+	for _, server := range o.servers {
+		o.cpuStates[server] = CPUState{IsBusy: true}
+	}
+	requireRoundTrip(usualDelay, delayAll)
+}

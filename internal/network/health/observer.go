@@ -194,10 +194,19 @@ func getMinority(count int) int { return max(count/3, 1) }
 // computeBaseline returns the delay that only a minority of the answering servers exceed. It takes their last
 // replies and not their standing delays, so that it rises first when the cluster or this process slows down.
 func (o *Observer) computeBaseline(now time.Duration) (baseline time.Duration, hasBaseline bool) {
+	return o.findUsualDelay(now, func(direct *path) time.Duration { return direct.getDelay(now) })
+}
+
+// GetRoundTrip returns the network's round trip that only a minority of the answering servers exceed.
+func (o *Observer) GetRoundTrip(now time.Duration) (roundTrip time.Duration, isKnown bool) {
+	return o.findUsualDelay(now, func(direct *path) time.Duration { return direct.networkRoundTrip })
+}
+
+func (o *Observer) findUsualDelay(now time.Duration, getDelay func(*path) time.Duration) (delay time.Duration, isFound bool) {
 	var delays []time.Duration
 	for _, l := range o.links {
 		if l.direct.isAnswering(now) {
-			delays = append(delays, l.direct.getDelay(now))
+			delays = append(delays, getDelay(&l.direct))
 		}
 	}
 	if len(delays) == 0 {

@@ -23,6 +23,8 @@ type path struct {
 	roundTrips [standingReplyCount]time.Duration
 	diskDelays [diskReplyCount]time.Duration
 	cpu        CPUState
+	// networkRoundTrip is the least of roundTrips. It does not rise while the server is busy, whose own queues delay the probes.
+	networkRoundTrip time.Duration
 	// probedAt is the time of the last probe, and echoedAt that of the last one with a reply.
 	probedAt, echoedAt time.Duration
 	// awaitedSince is the start of the wait for the next reply, if isAwaited.
@@ -47,6 +49,9 @@ func (p *path) recordReply(now time.Duration, reply Reply) bool {
 	copy(p.roundTrips[1:], p.roundTrips[:])
 	copy(p.diskDelays[1:], p.diskDelays[:])
 	p.roundTrips[0], p.diskDelays[0], p.cpu = now-reply.SentAt, reply.DiskDelay, reply.CPU
+	if least := slices.Min(p.roundTrips[:]); least < p.networkRoundTrip || !reply.CPU.IsBusy {
+		p.networkRoundTrip = least
+	}
 	p.echoedAt, p.hasReply = reply.SentAt, true
 	p.isAwaited, p.awaitedSince = reply.SentAt < p.probedAt, now
 	return true

@@ -62,6 +62,8 @@ type Monitor struct {
 	handlers    [transport.ChannelCount]atomic.Pointer[transport.Handler]
 	// suspects is the result of the last tick.
 	suspects atomic.Pointer[[]health.Suspect]
+	// roundTrip is the time.Duration of the last tick that had one.
+	roundTrip atomic.Int64
 	// hasReturnPaths spares a server's replies the mutex.
 	hasReturnPaths atomic.Bool
 
@@ -166,6 +168,9 @@ func (m *Monitor) IsSuspect(address keyspace.Address) bool {
 	return isSuspect
 }
 
+// GetRoundTrip returns the last result of health.Observer.GetRoundTrip, or zero.
+func (m *Monitor) GetRoundTrip() time.Duration { return time.Duration(m.roundTrip.Load()) }
+
 // GetView returns a server's degradations, and whether it is itself degraded or was so recently.
 func (m *Monitor) GetView() (view health.View, isInBackoff bool) {
 	m.mutex.Lock()
@@ -181,6 +186,9 @@ func (m *Monitor) tick() {
 		m.watchLocked(true, m.listServers()...)
 	}
 	actions := m.observer.Tick(now)
+	if roundTrip, isKnown := m.observer.GetRoundTrip(now); isKnown {
+		m.roundTrip.Store(int64(roundTrip))
+	}
 	suspects, report := m.observer.ListSuspects(), new(m.observer.BuildReport(now))
 	if !m.config.IsGateway && !m.observer.IsIdle() {
 		m.classifier.RecordReport(now, m.LocalAddress(), *report)

@@ -27,8 +27,9 @@ const (
 	tableExpiryRate    = 300_000
 	minShardExpiryRate = 25_000
 	// Each expiryBatchInterval starts a batch, unless the unfinished keys would fill maxOpenExpiryBatches, as on a saturated cluster.
+	// That sustains the rate while an expiry takes up to 320 ms.
 	expiryBatchInterval  = 10 * time.Millisecond
-	maxOpenExpiryBatches = 8
+	maxOpenExpiryBatches = 32
 	// One unfinished key retains the memory of its batch. maxRetainedExpiryBatches outlasts a deferred increment at the full rate.
 	maxRetainedExpiryBatches = 128
 	// expiryRetryDelay lets other holds pass one whose shard or key is unavailable.

@@ -127,7 +127,7 @@ func Start(config Config) *Gateway {
 	g.monitor.Start(g.metadata, monitor.Server{})
 	g.oracle = tso.NewClient(tso.ClientConfig{Runtime: system, Network: g.monitor, Locator: g.metadata.Locator()})
 	g.coordinator = txn.NewCoordinator(txn.Config{
-		Runtime: system, Network: g.monitor, Directory: g.metadata, Oracle: g.oracle, IsSlow: g.monitor.IsSuspect,
+		Runtime: system, Network: g.monitor, Directory: g.metadata, Oracle: g.oracle, Links: g.monitor,
 		LoopCount: 1 + (runtime.GOMAXPROCS(0)-1)/coresPerCoordinatorLoop, RestsIdleLoops: true,
 		AbandonRate:          config.AbandonRate,
 		IsFastCommitDisabled: config.IsFastCommitDisabled,

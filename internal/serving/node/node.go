@@ -138,7 +138,7 @@ func (n *Node) start(config *Config) error {
 	})
 	n.coordinator = txn.NewCoordinator(txn.Config{
 		Runtime: config.Runtime, Network: n.monitor, Directory: n.metaClient, Oracle: n.oracle,
-		FastLayout: config.FastLayout, AbandonRate: config.AbandonRate, IsSlow: n.monitor.IsSuspect,
+		FastLayout: config.FastLayout, AbandonRate: config.AbandonRate, Links: n.monitor,
 		GetLossTimestamp: n.metaClient.GetLossTimestamp,
 	})
 	if config.GetExpiry != nil {
