@@ -49,13 +49,15 @@ func (p *path) recordReply(now time.Duration, reply Reply) bool {
 	copy(p.roundTrips[1:], p.roundTrips[:])
 	copy(p.diskDelays[1:], p.diskDelays[:])
 	p.roundTrips[0], p.diskDelays[0], p.cpu = now-reply.SentAt, reply.DiskDelay, reply.CPU
-	if least := slices.Min(p.roundTrips[:]); least < p.networkRoundTrip || !reply.CPU.IsBusy {
+	if least := p.getLeastRoundTrip(); least < p.networkRoundTrip || !reply.CPU.IsBusy {
 		p.networkRoundTrip = least
 	}
 	p.echoedAt, p.hasReply = reply.SentAt, true
 	p.isAwaited, p.awaitedSince = reply.SentAt < p.probedAt, now
 	return true
 }
+
+func (p *path) getLeastRoundTrip() time.Duration { return slices.Min(p.roundTrips[:]) }
 
 func (p *path) getWait(now time.Duration) time.Duration {
 	if !p.isAwaited {
@@ -73,7 +75,7 @@ func (p *path) getDelay(now time.Duration) time.Duration {
 func (p *path) getStandingDelay() time.Duration {
 	diskDelays := p.diskDelays
 	slices.Sort(diskDelays[:])
-	return slices.Min(p.roundTrips[:]) + diskDelays[diskReplyCount/4] + p.getTailDelay()
+	return p.getLeastRoundTrip() + diskDelays[diskReplyCount/4] + p.getTailDelay()
 }
 
 // getTailDelay returns the cost of lost packets and CPU stalls, which set p99 although most probes miss them.
