@@ -18,7 +18,8 @@ Each was reproduced beside a load of 50 to 300 on 32 cores.
 | `TestStatusWaitsUntilAnAddedNodeHasItsShare` | The product. The planner has no step for the nodes of a shard in a joint configuration, and the balance check did not count that shard as changing. `status --wait-balanced` returned with 1 of 9 replicas moved. | Both use the planner's state of the shard. The status and its balance come from one view. | 3 of 6, 0 of 15 |
 | `TestClientLeavesAnUnusableGatewayThatItsNameNoLongerLists` | The product. The client removed an unlisted gateway before it preferred the listed ones. An order in between went to a random gateway, which was of another cluster and refused it. | The other order of the two steps. | With 100 ms between the steps: 56 of 60, 0 of 60 |
 | `TestFullStopUpgrade` | `verify` sent the calls and fields of version 4 to earlier releases, which refuse the former and ignore the latter. | It sends orders in their place until the status reports version 4. | 3 of 3, 0 of 6 |
-| `TestOrdersAndCallsLeaveAPausedGateway`, with `-race` | The healthy mock gateway was saturated, with a median of 130 to 420 ms. A gateway is slow only by comparison, so the paused one kept its share for that long. | 400 orders a second with `-race`, not 2,000. The limits of 10% and the duration are the same. | 15 of 24, 0 of 45 |
+| `TestOrdersAndCallsLeaveAPausedGateway`, with `-race` | The healthy mock gateway was saturated, with a median of 130 to 420 ms. A gateway is slow only by comparison, so the paused one kept its share for that long. | With `-race`, 400 orders a second for 5 s, not 2,000 for 2 s. The limits stay at 10%, so it allows a later detection there. With 2 s, one run of 46 still failed. | 15 of 24, 0 of 56 |
+| The same test, without `-race` | Calls blocked on the paused gateway first, so no order went there, and none was sent again. | The gateway pauses at its first stream of orders. | Once, 0 of 84 |
 | `TestHTTPWatchOfTheMostItemsWorksAndIsReserved`, with `-race` | The first read of 10,000 items timed out. | The test connects again after a 503. | On one core: 8 of 8 with eight copies, 0 of 10 with five |
 | `TestExportsAfterSaleImportAsExistingRows` | An earlier test left a blocked account in the shared cluster, and an import now refuses one. | That test unblocks it. | Always, never |
 
