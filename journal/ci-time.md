@@ -79,6 +79,23 @@ With more tests the run took 640 s on an idle machine, and 848 s beside other wo
 Not done: smaller pages in the simulated disk, whose copying is 9% of `test/sim`. A power loss draws once for each sector of a changed page, so every seed would change.
 Fewer cores for each server of `test/fault` would save scheduler time, but also test fewer loops.
 
+## The third cut
+
+The run then took 805 s for 18,500 CPU-s, so 28% of the cores' time was idle. The simulated tests under the race detector ran alone for the last 137 s.
+
+| Change | Gain by itself |
+|---|---|
+| The seeds of each test of `node` run at the same time. One test ran three in series, and was the end of the run. | With `-race` and `-v`, its longest serial part falls from 363 to 174 s (a calculation from the seeds' times) |
+| The same for 20 cases of `test/sim` | With `-race`, 27 s leave the serial start of the package (a calculation) |
+| The simulated job with `-race` has niceness 14, not 19. It has fewer threads than the plain one, which can fill the machine at the end. | Not measured |
+| A simulated page points to its sectors, so a write copies only those that it changes, and zeros are shared. Pages keep their identity, so a power loss draws as before: six seeds log the same. | `test/sim -seeds 1`: 309 to 250 CPU-s, one run each, at the same time |
+
+A whole run with these changes used 11,500 CPU-s, against 18,500. Most of that difference is not their gain: jobs that they do not touch also used
+15 to 50% less, on a machine whose load was 250 to 350. Its 1,047 s say nothing about an idle one.
+
+Tried and dropped: a lower memory limit under the race detector. The process that had grown to 35 GB was `test/sim` without it.
+A profile of `test/fault` under the race detector has nothing to remove: after the detector's own functions, no symbol but the kernel's scheduling has 2%.
+
 ## `--changed`
 
 It maps each changed file to its package, and selects the packages whose tests depend on one. No package imports `cmd/jorvik`, so a change to its
