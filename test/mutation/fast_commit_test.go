@@ -59,6 +59,10 @@ var fastCommitRules = []weakenedRule{
 	{"S16 a cancellation is fast", onlyPlacementsTest, []edit{{"orders/write/transition.go", "t.call.target == schema.StateCaptured && !", "!"}}},
 	{"S16 a late capture is fast", onlyPlacementsTest, []edit{{"orders/write/transition.go", "StateCaptured && !t.hasSubmittedLate", "StateCaptured"}}},
 	{"S16 a release is fast", onlyPlacementsTest, []edit{{"orders/write/return.go", "{{Mutations: mutations,", "{{Mutations: mutations, MayCommitFast: true,"}}},
+	// The simulation misses it, because the commit of the item's sum of adjustments remembers the same attempt.
+	{"S41 a reduction's commit is not remembered", "internal/kv/mvcc/TestRules", []edit{
+		{"kv/mvcc/commit.go", "else if lock.kind.IsExclusiveChange() {", "else if lock.kind == kv.SetGate {"},
+	}},
 	{"S42 a late capture ignores an extension", "internal/orders/write/TestCaptureThatMissedAnEarlierDeadlineTriesAgain",
 		[]edit{{"orders/write/transition.go", " && rules.IsDue(record, t.snapshotTS)", ""}}},
 	{"S16 an expiry is fast", "internal/orders/expiry/TestExpiryDoesNotCommitFast", []edit{{"orders/expiry/queue.go", "txn.Transaction{\n", "txn.Transaction{MayCommitFast: true,\n"}}},

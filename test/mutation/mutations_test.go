@@ -11,9 +11,6 @@ var mutations = []mutation{
 		{"kv/mvcc/prewrite.go", "case first != nil && (request.Kind.IsExclusiveChange() || first.kind.IsExclusiveChange()):",
 			"case first != nil && (request.Kind == kv.SetGate || first.kind == kv.SetGate):"},
 	}},
-	{"S41 a reduction's commit is not remembered", []edit{
-		{"kv/mvcc/commit.go", "else if lock.kind.IsExclusiveChange() {", "else if lock.kind == kv.SetGate {"},
-	}},
 	{"a free order ignores its account's block", []edit{{"kv/mvcc/gate.go", " && !command.ObeysGate", ""}}},
 	{"a revoked coupon is reported as redeemed", []edit{{"kv/mvcc/prewrite.go", "return kv.StatusClosed", "return kv.StatusMismatch"}}},
 	{"a ledger entry is written only under its first subject", []edit{
