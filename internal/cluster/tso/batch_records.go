@@ -55,6 +55,15 @@ func (b *recordBlock) iterateRecords() iter.Seq[batchRecord] {
 	}
 }
 
+// hasExactCount reports whether encoded is count whole records.
+func (b *recordBlock) hasExactCount() bool {
+	reader := wire.NewReader(b.encoded)
+	for range 2 * b.count {
+		reader.Uvarint()
+	}
+	return reader.Err() == nil && reader.Len() == 0
+}
+
 func (b *recordBlock) sortRecords() []batchRecord {
 	return slices.SortedFunc(b.iterateRecords(), func(a, b batchRecord) int { return cmp.Compare(a.id, b.id) })
 }
@@ -181,7 +190,7 @@ func DecodeBatchRecords(encoded []byte) (BatchRecords, error) {
 	r := BatchRecords{expiredID: keyspace.Timestamp(reader.Uint64())}
 	for previousID := r.expiredID; reader.Len() > 0; {
 		block := recordBlock{firstID: keyspace.Timestamp(reader.Uint64()), count: int(reader.Uvarint()), encoded: bytes.Clone(reader.Bytes())}
-		if block.firstID <= previousID || block.count < 1 || block.count > maxBlockRecords {
+		if block.firstID <= previousID || block.count < 1 || block.count > maxBlockRecords || !block.hasExactCount() {
 			reader.Fail()
 		}
 		r.replaceBlocks(len(r.blocks), len(r.blocks), block)

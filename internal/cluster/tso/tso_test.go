@@ -1,6 +1,8 @@
 package tso
 
 import (
+	"encoding/binary"
+	"slices"
 	"testing"
 	"time"
 
@@ -191,7 +193,10 @@ func FuzzDecode(f *testing.F) {
 			require.True(t, (decoded.count > 0 || len(decoded.batches) > 0) && decoded.count <= MaxCount)
 		}
 		if decoded, err := decodeReply(message); err == nil {
-			require.Equal(t, message, encodeReply(decoded))
+			// The interval follows two fields of eight bytes. The decoder limits it, and accepts a varint with padding.
+			interval, size := binary.Uvarint(message[16:])
+			expected := binary.AppendUvarint(slices.Clone(message[:16]), min(interval, uint64(maxRequestInterval)))
+			require.Equal(t, append(expected, message[16+size:]...), encodeReply(decoded))
 		}
 	})
 }

@@ -49,7 +49,8 @@ func (g *Group) findFragment(current fragment, entry EntryID) fragment {
 	newest, newestLast := fragment{start: entry}, EntryID{}
 	for _, f := range append([]fragment{current}, g.fragments...) {
 		last := f.getEntryID(f.getLastIndex())
-		if f.getEntryID(entry.Index) == entry && (last.Term > newestLast.Term || last.Term == newestLast.Term && last.Index > newestLast.Index) {
+		hasEntry := f.start.Index <= entry.Index && entry.Index <= last.Index && f.getEntryID(entry.Index) == entry
+		if hasEntry && (last.Term > newestLast.Term || last.Term == newestLast.Term && last.Index > newestLast.Index) {
 			newest, newestLast = f, last
 		}
 	}
