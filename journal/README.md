@@ -48,6 +48,7 @@ of its day; [docs/](../docs/) describes today's. [bugs/](bugs/) has one report f
 - [Equal shares for callers](fairness.md)
 - [One design for flow control](flow-control.md)
 - [Windows on a slow network](slow-networks.md)
+- [The sale through failures and overload, on six cores](failure-table.md)
 - [Admission under overload](admission.md)
 - [Degraded servers and links](degraded-servers.md)
 - [Stolen CPU against overload](stolen-cpu.md)

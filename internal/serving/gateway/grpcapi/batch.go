@@ -21,6 +21,8 @@ type orderBatch struct {
 	resultCost int
 	// sentCount belongs to the stream's sender.
 	sentCount int
+	// isRefused is set if the batch has waited too long for the memory to be read.
+	isRefused bool
 
 	stream        *orderStream
 	firstSequence uint64

@@ -68,6 +68,8 @@ type orderStream struct {
 	// isReading is set while the receiver waits for the client, and isLate after a drain's grace period.
 	isReading, isLate atomic.Bool
 	lateInputSize     atomic.Int64
+	// lag belongs to the receiver.
+	lag inputLag
 
 	// mutex guards the fields below it.
 	mutex               sync.Mutex
@@ -162,8 +164,12 @@ func (s *orderStream) receiveOrders() error {
 // that has read a message never waits for another stream's memory.
 func (s *orderStream) receiveMessage(size int, memory *budget.Reservation) error {
 	batchCost := int64(min(batchByteCost*size, maxBatchCost))
-	if err := memory.Resize(s.stream.Context(), int64(budget.RequestByteCost*size)+batchCost, 0); err != nil {
-		return err
+	if cost := int64(budget.RequestByteCost*size) + batchCost; !memory.TryResize(cost) {
+		startedAt := time.Now()
+		if err := memory.Resize(s.stream.Context(), cost, 0); err != nil {
+			return err
+		}
+		s.lag.recordWait(startedAt, time.Now())
 	}
 	memory.BeginClientWait()
 	s.isReading.Store(true)
@@ -202,7 +208,7 @@ func (s *orderStream) receiveMessage(size int, memory *budget.Reservation) error
 			stream: s, spans: spans[:extent.orderCount], receivedAt: receivedAt,
 			memory: budget.Reservation{Budget: s.budget}, resultCost: int(extent.cost) / extent.orderCount,
 		}
-		if !s.reserveBatch(batch, extent.cost) {
+		if batch.isRefused = s.lag.isExcessive(receivedAt); !s.reserveBatch(batch, extent.cost) {
 			batch.memory.ForceGrowth(max(extent.cost-batchCost, 1))
 			coveredBatch, coveredCost = batch, min(extent.cost, batchCost)
 		}
@@ -233,7 +239,11 @@ func (s *orderStream) startBatch(batch *orderBatch, data []byte, extent batchExt
 }
 
 func (s *orderStream) placeBatch(batch *orderBatch) {
-	if err := s.admitBatch(); err != nil {
+	err := s.admitBatch()
+	if err == nil && batch.isRefused {
+		err = budget.ErrNoMemory
+	}
+	if err != nil {
 		s.caller.SkipQuota(len(batch.spans))
 		order.FailPlacements(batch, err)
 		return
@@ -247,10 +257,14 @@ func (s *orderStream) reserveBatch(batch *orderBatch, cost int64) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for s.sentCount < s.acceptedCount && !s.isEnding {
-		if s.backlogBytes <= maxStreamBacklogBytes && batch.memory.TryResize(cost) {
+		isClientBehind := s.backlogBytes > maxStreamBacklogBytes
+		if !isClientBehind && batch.memory.TryResize(cost) {
 			return true
 		}
-		s.canReceive.Wait()
+		startedAt := time.Now()
+		if s.canReceive.Wait(); !isClientBehind {
+			s.lag.recordWait(startedAt, time.Now())
+		}
 	}
 	return false
 }
