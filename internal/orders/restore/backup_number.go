@@ -26,6 +26,8 @@ type rowRun struct {
 	isLast bool
 }
 
+func (r rowRun) isIndexed() bool { return r.partitionCount == 0 }
+
 func (r rowRun) appendTo(buffer []byte) []byte {
 	buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, r.partitionCount), r.partitionIndex)
 	lengthAndFlag := (r.end - r.start) << 1

@@ -102,28 +102,22 @@ func checkRuns(runs []rowRun, rowCount *uint64) error {
 }
 
 // checkReceipts gives FAILED_PRECONDITION if the cluster is still closed, and lacks a row of the backup.
+// It reads no receipt of an open cluster. That may have none, if a release before 09c3f79 restored it.
 func (r *Restorer) checkReceipts(rowCount *uint64, done func(error)) {
-	var runs []rowRun
-	addRun := func(reader *wire.Reader) { runs = append(runs, readRowRun(reader)) }
-	r.scanReceipts(receiptKeyStart, receiptKeyEnd, addRun, func(err error) {
-		if err != nil {
+	r.GetClusterState(func(state ClusterState, err error) {
+		if err != nil || state.Phase == PhaseOpen {
 			done(err)
 			return
 		}
-		var missingRow error
-		r.Reader.RunDecoder(len(runs), func() { missingRow = checkRuns(runs, rowCount) }, func() {
-			if missingRow == nil {
-				done(nil)
+		r.readReceivedRuns(func(runs []rowRun, err error) {
+			if err != nil {
+				done(err)
 				return
 			}
-			// A restore that a release before 09c3f79 finished has no receipts.
-			r.GetClusterState(func(state ClusterState, err error) {
-				if err == nil && state.Phase != PhaseOpen {
-					err = status.Errorf(
-						codes.FailedPrecondition,
-						"the cluster stays closed, because %v; send every row of the backup, and then finish again",
-						missingRow,
-					)
+			r.Reader.RunDecoder(len(runs), func() { err = checkRuns(runs, rowCount) }, func() {
+				if err != nil {
+					err = status.Errorf(codes.FailedPrecondition,
+						"the cluster stays closed, because %v; send every row of the backup, and then finish again", err)
 				}
 				done(err)
 			})
@@ -131,12 +125,37 @@ func (r *Restorer) checkReceipts(rowCount *uint64, done func(error)) {
 	})
 }
 
+// readReceivedRuns returns the runs of numbered rows, and those of indexed rows at least through the first missing one.
+func (r *Restorer) readReceivedRuns(done func([]rowRun, error)) {
+	var runs []rowRun
+	deadline := r.Runtime.Now() + maxPrefixScanDuration
+	r.scanReceipts(receiptKeyStart, receiptKeyEnd, func(reader *wire.Reader) { runs = append(runs, readRowRun(reader)) }, func(err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		indexed := slices.DeleteFunc(slices.Clone(runs), func(run rowRun) bool { return !run.isIndexed() })
+		r.extendPrefix(mergeRuns(indexed), nil, deadline, func(indexed []rowRun, err error) { done(append(runs, indexed...), err) })
+	})
+}
+
 // scanReceipts calls readEntry for each receipt between the keys start and end, until it has consumed the value.
 func (r *Restorer) scanReceipts(start, end []byte, readEntry func(*wire.Reader), done func(error)) {
+	r.scanReceiptPage(start, end, readEntry, func(resumeKey []byte, err error) {
+		if resumeKey == nil {
+			done(err)
+			return
+		}
+		r.scanReceipts(resumeKey, end, readEntry, done)
+	})
+}
+
+// scanReceiptPage is one page of scanReceipts. resumeKey is nil after the last, and with an error.
+func (r *Restorer) scanReceiptPage(start, end []byte, readEntry func(*wire.Reader), done func(resumeKey []byte, err error)) {
 	request := txn.ScanRequest{Start: start, End: end, Limit: flow.MaxScanRows, IncludeFences: true}
 	r.Coordinator.Scan(request, func(result txn.ReadResult) {
 		if result.Err != nil {
-			done(apierror.ConvertError(result.Err))
+			done(nil, apierror.ConvertError(result.Err))
 			return
 		}
 		for _, row := range result.Rows {
@@ -145,14 +164,10 @@ func (r *Restorer) scanReceipts(start, end []byte, readEntry func(*wire.Reader),
 				readEntry(&reader)
 			}
 			if reader.Err() != nil {
-				done(apierror.NewCorruptionError("restore receipt", fmt.Sprintf("%x", row.Key)))
+				done(nil, apierror.NewCorruptionError("restore receipt", fmt.Sprintf("%x", row.Key)))
 				return
 			}
 		}
-		if result.Resume == nil {
-			done(nil)
-			return
-		}
-		r.scanReceipts(slices.Clone(result.Resume), end, readEntry, done)
+		done(slices.Clone(result.Resume), nil)
 	})
 }

@@ -65,6 +65,10 @@ func (r *Restorer) writeRows(rows []kv.Row, runs []rowRun, snapshotTS keyspace.T
 			done(err)
 			return
 		}
+		if runs = mergeRuns(runs); len(runs) == 1 && runs[0].isIndexed() {
+			r.writeIndexedReceipt(runs[0], done)
+			return
+		}
 		r.Coordinator.Restore(buildReceipts(runs), snapshotTS, done)
 	})
 }
