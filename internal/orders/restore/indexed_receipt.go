@@ -25,6 +25,8 @@ const (
 	prefixInterval = 1 << 24
 	// maxPrefixScanDuration ends a scan before its caller repeats it. Abandoned scans would slow each other.
 	maxPrefixScanDuration = 15 * time.Second
+	// The window of a page is windowGrowthFactor times the rows that the last one has added to the prefix.
+	windowGrowthFactor = 4
 )
 
 // The key of such a receipt is indexedKeyStart, and the end and the start of its run.
@@ -55,38 +57,54 @@ func getPrefixEnd(runs []rowRun) uint64 {
 	return runs[0].end
 }
 
-// extendPrefix adds receipts from startKey on to runs, which are merged and indexed, until no further one can extend their prefix.
-func (r *Restorer) extendPrefix(runs []rowRun, startKey []byte, deadline time.Duration, done func([]rowRun, error)) {
-	formerEnd := getPrefixEnd(runs)
-	if firstUsefulKey := buildIndexedKey(rowRun{end: formerEnd + 1}); bytes.Compare(firstUsefulKey, startKey) > 0 {
-		startKey = firstUsefulKey
+// prefixScan adds receipts to runs until no further one can extend their prefix.
+type prefixScan struct {
+	restorer *Restorer
+	// runs are merged and indexed.
+	runs     []rowRun
+	deadline time.Duration
+	done     func([]rowRun, error)
+}
+
+// scanPage reads from resumeKey, which may be nil, through the calls that end windowSize rows after the prefix. A call
+// that has the next row ends within MaxBatchSize. A wider window makes the shard sort more of its write buffer.
+func (s *prefixScan) scanPage(resumeKey []byte, windowSize uint64) {
+	formerEnd := getPrefixEnd(s.runs)
+	startKey := slices.MaxFunc([][]byte{resumeKey, buildIndexedKey(rowRun{end: formerEnd + 1})}, bytes.Compare)
+	endKey := buildIndexedKey(rowRun{end: formerEnd + max(windowSize, jorvikv1.MaxBatchSize) + 1})
+	if len(s.runs) == 0 {
+		endKey = indexedKeyEnd // checkRuns must learn whether any row has arrived.
 	}
-	addRun := func(reader *wire.Reader) { runs = append(runs, readRowRun(reader)) }
-	r.scanReceiptPage(startKey, indexedKeyEnd, addRun, func(resumeKey []byte, err error) {
-		if err != nil {
-			done(nil, err)
-			return
+	if bytes.Compare(startKey, endKey) >= 0 {
+		s.done(s.runs, nil)
+		return
+	}
+	addRun := func(reader *wire.Reader) { s.runs = append(s.runs, readRowRun(reader)) }
+	s.restorer.scanReceiptPage(startKey, endKey, addRun, func(resumeKey []byte, err error) {
+		switch s.runs = mergeRuns(s.runs); {
+		case err != nil:
+			s.done(nil, err)
+		case getPrefixEnd(s.runs) > formerEnd:
+			s.storePrefix(resumeKey, windowGrowthFactor*(getPrefixEnd(s.runs)-formerEnd))
+		case resumeKey != nil:
+			s.scanPage(resumeKey, 0)
+		default:
+			s.done(s.runs, nil)
 		}
-		runs = mergeRuns(runs)
-		prefixEnd := getPrefixEnd(runs)
-		// No call with a higher key has the row at prefixEnd.
-		lastUsefulKey := buildIndexedKey(rowRun{start: prefixEnd, end: prefixEnd + jorvikv1.MaxBatchSize})
-		continueScan := func(err error) {
-			switch {
-			case err != nil:
-				done(nil, apierror.ConvertError(err))
-			case resumeKey == nil || bytes.Compare(resumeKey, lastUsefulKey) > 0:
-				done(runs, nil)
-			case r.Runtime.Now() > deadline && prefixEnd > formerEnd:
-				done(nil, status.Errorf(codes.Unavailable, "the receipts of the first %d rows have been checked; repeat the call to continue", prefixEnd))
-			default:
-				r.extendPrefix(runs, resumeKey, deadline, done)
-			}
+	})
+}
+
+// storePrefix continues with scanPage, unless the deadline has passed.
+func (s *prefixScan) storePrefix(resumeKey []byte, windowSize uint64) {
+	prefixEnd := getPrefixEnd(s.runs)
+	s.restorer.Coordinator.Restore(buildReceipts([]rowRun{{end: prefixEnd}}), 0, func(err error) {
+		switch {
+		case err != nil:
+			s.done(nil, apierror.ConvertError(err))
+		case s.restorer.Runtime.Now() > s.deadline:
+			s.done(nil, status.Errorf(codes.Unavailable, "the receipts of the first %d rows have been checked; repeat the call to continue", prefixEnd))
+		default:
+			s.scanPage(resumeKey, windowSize)
 		}
-		if prefixEnd == formerEnd {
-			continueScan(nil)
-			return
-		}
-		r.Coordinator.Restore(buildReceipts([]rowRun{{end: prefixEnd}}), 0, continueScan)
 	})
 }

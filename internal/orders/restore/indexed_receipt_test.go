@@ -95,7 +95,7 @@ func TestRepeatedCheckContinuesWhereTheLastOneEnded(t *testing.T) {
 	for index := range uint64(callCount) {
 		sendIndexedRows(t, restorer, index, index+1)
 	}
-	for range callCount/pageSize/4 - 1 {
+	for range callCount / pageSize / 4 {
 		require.Equal(t, codes.Unavailable, status.Code(checkIndexedRows(restorer, callCount)))
 	}
 	require.NoError(t, checkIndexedRows(restorer, callCount))
@@ -112,7 +112,14 @@ func TestLongRestoreLeavesFewReceiptsToItsLastCall(t *testing.T) {
 	}
 	store.scanCount = 0
 	require.NoError(t, checkIndexedRows(restorer, rowCount))
-	require.Equal(t, 2, store.scanCount)
+	require.Less(t, store.scanCount, 8, "all receipts take 26 pages")
+}
+
+func TestRowCountOfZeroIsRefusedAfterAnyRow(t *testing.T) {
+	_, restorer := newFenceStore(1, 0)
+	require.NoError(t, checkIndexedRows(restorer, 0))
+	sendIndexedRows(t, restorer, 1<<30, 1<<30+1)
+	require.ErrorContains(t, checkIndexedRows(restorer, 0), "it has received rows")
 }
 
 func TestOpenClusterIsFinishedWithoutAScan(t *testing.T) {

@@ -135,7 +135,8 @@ func (r *Restorer) readReceivedRuns(done func([]rowRun, error)) {
 			return
 		}
 		indexed := slices.DeleteFunc(slices.Clone(runs), func(run rowRun) bool { return !run.isIndexed() })
-		r.extendPrefix(mergeRuns(indexed), nil, deadline, func(indexed []rowRun, err error) { done(append(runs, indexed...), err) })
+		scan := &prefixScan{r, mergeRuns(indexed), deadline, func(indexed []rowRun, err error) { done(append(runs, indexed...), err) }}
+		scan.scanPage(nil, 0)
 	})
 }
 
