@@ -92,6 +92,8 @@ The run then took 805 s for 18,500 CPU-s, so 28% of the cores' time was idle. Th
 
 A whole run with these changes used 11,500 CPU-s, against 18,500. Most of that difference is not their gain: jobs that they do not touch also used
 15 to 50% less, on a machine whose load was 250 to 350. Its 1,047 s say nothing about an idle one.
+The next passed in 865 s, with 11,900 CPU-s, on 30 cores beside a load of 60 to 210 (f3a5cd91).
+On two cores, with only Go and an empty build cache, the README's demo took 86 s, and its tests passed in 1,808 s of their 4,800 (5f00367f).
 
 Tried and dropped: a lower memory limit under the race detector. The process that had grown to 35 GB was `test/sim` without it.
 A profile of `test/fault` under the race detector has nothing to remove: after the detector's own functions, no symbol but the kernel's scheduling has 2%.
