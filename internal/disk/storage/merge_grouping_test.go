@@ -58,3 +58,22 @@ func TestScanOfOnePositionReadsARunOnce(t *testing.T) {
 	require.Len(t, actual, orderCount)
 	require.EqualValues(t, 1, readCount.Load())
 }
+
+func TestScanOfAPositionWithManyKeysDoesNotResolveEachEntry(t *testing.T) {
+	store, prefix := openTestStore(t, NewEngine(Config{FS: vfs.NewMem()}), "/store"), keyspace.AppendPrefix(nil, 1, "shopper")
+	var cells []Cell
+	for index := range 4 * entriesPerSeek {
+		cells = append(cells, Cell{fmt.Appendf(slices.Clone(prefix), "order %05d", index), 1, []byte("hold")})
+	}
+	commitCells(t, store, nil, cells[:10])
+	commitCells(t, store, nil, generateRows(1000, 1))
+	start, end := append(slices.Clone(prefix), 'o'), append(slices.Clone(prefix), 'p')
+	require.Len(t, loadView(t, store).(*runView).selectRuns(start, end), 1)
+
+	commitCells(t, store, nil, cells[10:])
+	view := loadView(t, store)
+	require.Len(t, view.(*runView).selectRuns(start, end), 3)
+	actual, err := scanCells(view, start, end)
+	require.NoError(t, err)
+	requireCells(t, cells, actual)
+}

@@ -101,14 +101,22 @@ func (v *runView) getCanonicalSource(source sourceClass) sourceClass {
 	return source
 }
 
+// entriesPerSeek is about how many index entries cost as much as one seek in a run. A position has an entry for each of its keys.
+const entriesPerSeek = 256
+
 // selectRuns returns the runs that may hold a key in [start, end). It leaves some out only if those keys have one position.
 func (v *runView) selectRuns(start, end []byte) []*run {
 	if !isOnePosition(start, end) {
 		return v.runs
 	}
 	position := keyspace.GetPosition(start)
+	identity := getIdentity(position, 0)
+	if chunk := v.index.getChunk(position); chunk != nil &&
+		len(chunk.base.findEntries(identity, fingerprintBits))+len(chunk.recent.findEntries(identity, fingerprintBits)) > entriesPerSeek*len(v.runs) {
+		return slices.DeleteFunc(slices.Clone(v.runs), func(next *run) bool { return !next.keys.Contains(position) })
+	}
 	var runs []*run
-	for _, next := range v.findCandidates(nil, position, getIdentity(position, 0), fingerprintBits) {
+	for _, next := range v.findCandidates(nil, position, identity, fingerprintBits) {
 		runs = append(runs, next.run)
 	}
 	return runs
