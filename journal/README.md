@@ -67,6 +67,7 @@ of its day; [docs/](../docs/) describes today's. [bugs/](bugs/) has one report f
 - [Deciding whether a server may be stopped](check-stop.md)
 - [Scrubbing](scrubbing.md)
 - [Continuous backup](continuous-backup.md)
+- [What a restore costs](restore-cost.md)
 - [Seeds that waited for the operator](waits-for-the-operator.md)
 - [Rebuilding a busy shard](snapshot-rounds.md)
 - [The cluster version](cluster-version.md)

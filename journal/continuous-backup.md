@@ -89,8 +89,10 @@ Three paced servers can still occupy three of these four cores, and the objects'
 
 A restore takes 3.3 to 3.8 µs a row for all three replicas, which is 140 to 170 MB/s for a server of 4 cores, and misses 200. Reading, merging and validating are 21% of it, over half of that
 the validation. The rest is the leader's evaluation, the log, the apply and the checkpoint. The rows are already sorted, so the way on is to write them as runs of the store, and skip the log.
+Separate machines refuted that calculation ([restore-cost.md](restore-cost.md)).
 
-In the simulation the highest lag through eight failovers, with splits and moves, was 6.3 s. The outage in its test lasts a minute, twelve times its retention; none of an hour has been run.
+In the simulation the highest lag through eight failovers, with splits and moves, was 6.3 s. The outages in its test last a minute and an hour, with a retention of 5 s.
+On real processes at 4,000 orders/s, SeaweedFS was killed for 60 s. No order was refused, p99 was 23 ms meanwhile, and the lag was 4 s again 25 s after its restart. A time within the outage was restored, and passed `audit`.
 
 ## Libraries
 

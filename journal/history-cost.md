@@ -147,3 +147,34 @@ A follower had refused entries only while the write buffer paused it, and only b
 - That alone would let it fall behind the leader's log, and a nearly full disk has no room for a snapshot. So a leader delays each list of restored rows by 750 ms while a working follower lags.
   Dropping the list would rely on the router's resend, and a list could then time out. A queue would need to recognize those resends.
 - Free files beyond a quarter of the budget are deleted, five a second.
+
+That was not enough: a follower still reached 3 to 4 GB. With `--memory 1GiB`, whose budget is 256 MiB, and a follower that had a ninth of a core, 5 million orders left it 721 MiB of log, still growing. There were three causes:
+
+- Only the lagging replica refused entries, and the server's other followers extended the log behind it. Now all refuse while committed entries without a checkpoint exceed the budget.
+- A replica that refuses looks stalled, so the log copied its entries, which reset its backlog and freed nothing behind an older group. Groups are now relocated oldest first, up to one that must stay.
+- A delay of 750 ms does not slow callers with hundreds of open calls. A leader now delays at most 2 MiB of lists, and leaves the others to the router's resend after all.
+
+Together they gave a flat 368 MiB, free files included, and the fill slowed from 157,000 to 93,000 orders/s. They were not measured singly, but each has a test.
+A fill's worker had also ended after one call's timeout of 30 s. It now ends after ten minutes without a successful call.
+
+## A full disk
+
+Each failed checkpoint restarted its replica, which replayed its log and failed again. `bench/full_disk.sh ./jorvik 256MiB 8000 40` logged 468 such errors.
+Stopping the replica until there is space would take its vote. So it restarts once, and the server starts no checkpoint until its write buffers fit the free space, apart from one attempt a minute. The same run has one failure and one message.
+A split that fails still restarts its replica every second.
+
+## Checks on three vCPUs of a Xeon
+
+One server with 8 million orders and 2 million shoppers, restarted with each budget, took 15,000 placements/s for 20 s:
+
+| `--memory` | Rows read from the store | Server's CPU, s | p50 / p99, ms | Resident, MiB |
+|---|---|---|---|---|
+| 4 GiB | 4 | 9 | 4.5 / 22 | 1,679 |
+| 1 GiB | 179,000 | 16 | 6 / 20 | 893 |
+| 512 MiB | 402,000 | 26 | 10 / 97 | 585 |
+| 256 MiB | 661,000 | 43 | 578 / 1,081 | 526 |
+| 128 MiB | 459,000 | 42 | 42% refused | 165 |
+
+An export of 1.5 million orders over a network of 10 ms took 4.7, 5.8 and 6.1 s alone, and 7.8, 7.5 and 5.8 s beside 100 orders/s.
+
+Splits still do not wait for a peak. Four splits of 36 MiB shards at 8,000 orders/s paused each replica for 42 ms, and the slowest order took 146 ms, against 81 in a run without one.
