@@ -53,6 +53,8 @@ type feedPass struct {
 type feedProgress struct {
 	counts     feedCounts
 	resolvedTS uint64
+	// unresolvedCount is the changes of the passes in progress. A repeated pass counts only beyond its earlier attempts.
+	unresolvedCount int64
 }
 
 // feed is one worker's streams. The worker whose index equals a partition's, modulo the worker count, reads it.
@@ -61,14 +63,16 @@ type feed struct {
 	stop  context.CancelFunc
 	group sync.WaitGroup
 
-	mutex      sync.Mutex
-	counts     feedCounts
-	resolvedTS map[uint32]uint64 // By partition.
+	mutex  sync.Mutex
+	counts feedCounts
+	// Both maps are by partition.
+	resolvedTS       map[uint32]uint64
+	unresolvedCounts map[uint32]int64
 }
 
 // startFeed follows the changes after r.startTS. Only a live feed has a latency.
 func (r *run) startFeed(ctx context.Context, consumerCount uint32, isLive bool) *feed {
-	f := &feed{run: r, resolvedTS: map[uint32]uint64{}}
+	f := &feed{run: r, resolvedTS: map[uint32]uint64{}, unresolvedCounts: map[uint32]int64{}}
 	ctx, f.stop = context.WithCancel(ctx)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -96,10 +100,18 @@ func (f *feed) getProgress() feedProgress {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	progress := feedProgress{counts: f.counts, resolvedTS: math.MaxUint64}
-	for _, resolvedTS := range f.resolvedTS {
+	for partition, resolvedTS := range f.resolvedTS {
 		progress.resolvedTS = min(progress.resolvedTS, resolvedTS)
+		progress.unresolvedCount += f.unresolvedCounts[partition]
 	}
 	return progress
+}
+
+// recordUnresolved records the counts so far of the partition's pass.
+func (f *feed) recordUnresolved(partition uint32, counts feedCounts) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.unresolvedCounts[partition] = max(f.unresolvedCounts[partition], counts.Placed+counts.Ended)
 }
 
 // readStream counts each pass once it is resolved, because the next stream repeats an unresolved one.
@@ -118,6 +130,7 @@ func (f *feed) readStream(ctx context.Context, request *jorvikv1.WatchOrdersRequ
 		now := f.getElapsed()
 		f.recordOrders(orders.elements, request.AfterTs, isLive, now, &pass)
 		if response.ResolvedTs <= request.AfterTs {
+			f.recordUnresolved(request.PartitionIndex, pass.counts)
 			continue
 		}
 		for _, line := range pass.returned {
@@ -125,7 +138,7 @@ func (f *feed) readStream(ctx context.Context, request *jorvikv1.WatchOrdersRequ
 		}
 		f.mutex.Lock()
 		f.counts.add(pass.counts)
-		f.resolvedTS[request.PartitionIndex] = response.ResolvedTs
+		f.resolvedTS[request.PartitionIndex], f.unresolvedCounts[request.PartitionIndex] = response.ResolvedTs, 0
 		f.mutex.Unlock()
 		request.AfterTs, pass = response.ResolvedTs, feedPass{returned: pass.returned[:0]}
 	}

@@ -114,13 +114,13 @@ func (f *feed) waitForAllWorkers(ctx context.Context) error {
 	return nil
 }
 
-// waitUntil returns false once the counts have not changed for feedTimeout.
+// waitUntil returns false once no new change has arrived for feedTimeout. One pass of a late stream can take longer.
 func (f *feed) waitUntil(ctx context.Context, isDone func(progress feedProgress, quietTime time.Duration) bool) bool {
-	var previous feedCounts
+	var previous feedProgress
 	for changedAt := time.Now(); time.Since(changedAt) < feedTimeout; {
 		progress := f.getProgress()
-		if progress.counts != previous {
-			previous, changedAt = progress.counts, time.Now()
+		if progress.counts != previous.counts || progress.unresolvedCount != previous.unresolvedCount {
+			previous, changedAt = progress, time.Now()
 		}
 		if isDone(progress, time.Since(changedAt)) {
 			return true
