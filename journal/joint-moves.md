@@ -28,7 +28,7 @@ A replacement among **two** voters never ends. Its exit is a removal that leaves
 Placement would never ask for one, but the leader now refuses it.
 
 Five walks with replacements, of 1.1 to 2.0 million states each, and a breadth-first search of 5 million, found no violation. A sixth walk, with cold starts, ended at a state that one command
-does not recover (R5). Its trace has no replacement: it starts from three voters and a learner, which no earlier walk did.
+does not recover (R5). Its trace has no replacement: it starts from three voters and a learner, which no earlier walk did ([the bug](bugs/bug-accepted-loss-contradicts-a-forced-entry.md)).
 
 ## Changed tests
 
