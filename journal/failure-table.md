@@ -1,5 +1,34 @@
 # The sale through failures and overload, on six cores
 
+## Results at f3a5cd91
+
+The whole sale with 300,000 shoppers, holds of 6 s and 1% abandoned attempts, on six vCPUs of a 32-core VM whose CPUs and disk other work overloaded. Unless a row says otherwise,
+six servers, two gateways and `bench` share them at 10,000 attempts/s, and a healthy cluster's slowest order takes 100 to 230 ms. No run gave a wrong answer.
+
+| Event | Target | Measured |
+|---|---|---|
+| A leader is killed | slowest order 200 ms | 83, 90, 114 ms |
+| The oracle's leader is killed | 200 ms | 143, 145, **219** ms |
+| A leader is paused | 500 ms | 358, 457, **524** ms |
+| The oracle's leader is paused | 500 ms | 322, 391, 451 ms |
+| A healthy cluster | no election | None in 345 s (three servers, 12,000/s) |
+| A zone of three is paused during a decommission | orders resume in 1 s | Slowest order 590 ms, none refused (seven servers, 8,000/s, one run) |
+| The oracle's leader and a gateway lose half their CPU | p99 within 1.25 times, after 5 s | 37 ms, against 49 before and 30 after (8,000/s; two more runs were too noisy to compare) |
+| Twice the capacity | 90% answered, no move | 60,200 of 110,000/s for 120 s, against 55,000 of 60,000/s. No leadership moved, and the slowest order took 4.3 s (three servers with a vCPU each) |
+| One client floods | another's orders pass | None refused, but **p99 270 ms** from 1 s into the flood (`zipf` at 2,000/s beside 14,000 unfunded carts/s) |
+| A feed consumer returns after 5 minutes | gains 1 s a second | Caught up within 35 s: at least 8 s a second (three servers, 12,000/s, round trips of 10 ms) |
+| Round trips of a commit; a rejection; a capture | 2.6; 2.6; 5 | 2.4; 2.3; 4.9, with round trips of 20 ms. With 10 ms: **2.7; 2.7; 5.8** |
+
+The slowest orders exclude abandoned attempts, whose retries took up to 287 ms after a kill and 819 after a pause. Kills and pauses are by `bench/run.sh --fault`. The zone, the flood and
+the round trips of 10 ms were measured before the change below. On that build one run of each fault gave 447 and 210 ms for the kills and 428 and 381 for the pauses; the first had stalled for 1.2 s before its fault.
+Partitions ran only in the simulation, and nothing ran on separate machines or full nodes.
+
+- **Overload on shared cores misses.** Four servers on two vCPUs answered 30,900 of 100,000/s for 150 s, against 35,000 to 44,000 in shorter runs near their capacity, and 12 leaderships moved.
+  Each server sees the others' work as stolen CPU, and none reaches the 60% that counts as busy. A saturated shared disk moved leaderships too.
+- **Storms.** None of the 22 of `bench/storms.sh` had a refused or unknown order, and the unrelated orders' p99 was 14 to 45 ms. Four missed 50 ms in their one run of 5 s:
+  `restocked-carts` 198, `unit-and-coupon` 100, `restocked-unit` 90 and `restocked-limit` 75.
+- **Carts of items that sell out and sell again** had a p99 of 69 and 74 ms with round trips of 10 ms, against 70 with ample stock. Another run with ample stock collapsed while the machine was out of memory.
+
 ## Streams pushed an overload back into the client
 
 At twice the capacity, the whole sale's orders took 10 to 30 s, and in a run of a minute 1.4 million of 4.2 million became unknown. Inside the gateway they took 0.5 s.
