@@ -118,8 +118,9 @@ of its day; [docs/](../docs/) describes today's. [bugs/](bugs/) has one report f
 - [What a round costs, and the oracle's load](cost-of-a-round.md)
 - [What the slowest 1% waits for](tail-latency.md)
 - [Reads, the feed and expiry beside the orders](reads-beside-orders.md)
-- [Scale](scale.md)
+- [Scale](scale.md), and [its figures up to 09c3f79](scale-up-to-09c3f79.md)
 - [Failures and backups on separate machines](failures-on-separate-machines.md)
+- [The sales on full nodes and on 2 TB](two-terabytes.md)
 
 ## Tests and reviews
 

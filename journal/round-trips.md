@@ -7,7 +7,7 @@ trips took 4 to 6. The suspects were the gateway's gather time, the limit of fou
 without a timer, the leader's own fsync, the prefetch of `start_ts`, and the number of packets.
 
 Commit ddb9bc0 (reverted by 0f9c246) has a run-time switch for each idea. One run switched every 3 s, left out the first second, and
-repeated the series two or three times. Storage nodes have 4 cores and gateways 8, as in [docs/scale.md](../docs/scale.md#method).
+repeated the series two or three times. Storage nodes have 4 cores and gateways 8, as in [the figures of that release](scale-up-to-09c3f79.md#method).
 With equal settings p99 varied from 20 to 40 ms, so only medians, stages and packet counts separate the options.
 
 ## Each idea by itself
@@ -115,7 +115,7 @@ measured, so it is not in use. Choosing the fastest voter as the oracle's leader
 
 ## Fast against classic commit
 
-[docs/scale.md](../docs/scale.md#fast-and-classic-commit) has the runs. Fast commit halves the median and p99, commits as much with a dead shard, and
+[The figures of that release](scale-up-to-09c3f79.md#fast-and-classic-commit) have the runs. Fast commit halves the median and p99, commits as much with a dead shard, and
 stays the default. Its worst run with abandoned attempts (29 / 115 ms) was worse than every classic one; a server was found degraded in it, and the
 cause was not traced. Recovery makes an abandoned order's retry slower (137 against 79 ms), but half as many orders need one.
 

@@ -4,7 +4,7 @@
 
 An order costs the same eight commands at any size, but a cluster pays per packet, per Raft round and
 per fsync. With more nodes the same commands fill fewer of each, and every timer that repeats a message
-is multiplied by the number of shards. [docs/scale.md](../docs/scale.md) has the current figures.
+is multiplied by the number of shards. [the figures of that release](scale-up-to-09c3f79.md) has the current figures.
 
 ## 1,000 processes on one machine
 
@@ -56,7 +56,7 @@ phase, one wake-up serves its own tick and both peers' heartbeats.
 
 ## Separate machines
 
-Storage nodes have 4 cores and gateways 8, as in [docs/scale.md](../docs/scale.md#method). Options were
+Storage nodes have 4 cores and gateways 8, as in [the figures of that release](scale-up-to-09c3f79.md#method). Options were
 switched at run time, for 7 to 10 s each. Equal settings gave a p99 of 51 and 64 ms within one run, so
 smaller differences mean nothing.
 
