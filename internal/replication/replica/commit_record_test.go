@@ -10,6 +10,7 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
+	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
 // startCommitRecords plays the metadata group, which records each leader's commit once a second. Only the
@@ -95,4 +96,27 @@ func TestRestartedReplicaWaitsForItsRecord(t *testing.T) {
 	require.ErrorContains(t, c.nodes[1].host.CheckReadiness(), "waits for the metadata group")
 	c.isMetadataDown = false
 	c.waitForConvergence()
+}
+
+func TestReplicasThatAwaitTheirCommitRecordRarelyRepeatTheirRequests(t *testing.T) {
+	const outage = 10 * time.Second
+	c := newCluster(t, clusterOptions{})
+	c.startCommitRecords()
+	c.isMetadataDown = true
+	for index, disk := range c.copyDisks() {
+		c.nodes[index].restartOn(disk)
+	}
+	requestCount := 0
+	c.Intercept(func(message simenv.Message) bool {
+		if getKind(message) == kindRejoinRequest {
+			requestCount++
+		}
+		return true
+	})
+	c.RunFor(outage)
+	linkCount := len(c.nodes) * (len(c.nodes) - 1)
+	require.Positive(t, requestCount)
+	require.Less(t, requestCount, 2*linkCount*int(outage/time.Second), "requests in %v", outage)
+	c.isMetadataDown = false
+	require.True(t, c.tryWrite(0, time.Second))
 }

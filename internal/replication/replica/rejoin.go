@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -21,6 +22,8 @@ type rejoinState struct {
 	required, awaited []keyspace.Replica
 	// recordRequest is nil until requestCommitRecord.
 	recordRequest *commitRecordRequest
+	// repeatedAt is the time of the last call of repeatRejoinRequests that sent any.
+	repeatedAt time.Duration
 }
 
 func (r *replica) needsRejoinResponses() bool {
@@ -35,12 +38,19 @@ func (r *replica) restartRejoin() {
 	r.rejoin.Restart(recovery.ExemptVoter{})
 }
 
+// isRejoinRepeatDue spaces the requests while no response could start Raft. Those of a whole cluster
+// would otherwise take the CPU of the metadata group for which they wait (journal/failure-table.md).
+func (r *replica) isRejoinRepeatDue() bool {
+	return !r.awaitsCommitRecord() || r.config.Runtime.Now()-r.rejoin.repeatedAt >= r.config.FailureTimeout
+}
+
 // repeatRejoinRequests also asks the voters that have responded: one may have lost
 // an unsynced entry since, or have demoted the voter that is awaited.
 func (r *replica) repeatRejoinRequests() {
 	if r.evaluateRejoin(); !r.needsRejoinResponses() {
 		return
 	}
+	r.rejoin.repeatedAt = r.config.Runtime.Now()
 	members := r.rejoin.required
 	if r.histories.GetUnconfirmedTerm() != 0 {
 		// A learner may be the confirming peer.

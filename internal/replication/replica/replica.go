@@ -214,7 +214,7 @@ func (r *replica) armTimer() {
 
 func (r *replica) handleTimer() {
 	r.isTimerArmed = false
-	if r.needsRejoinResponses() {
+	if r.needsRejoinResponses() && r.isRejoinRepeatDue() {
 		r.repeatRejoinRequests()
 	}
 	if r.leadership != nil {
