@@ -51,3 +51,22 @@ The chosen rule is that of every other queue, and keeps the order of the waiters
 
 Orders and captures then alternate, so some seconds commit no order while the servers stay busy. Most lists are refused, and the feed lags by up to 12 s, as before.
 A smaller reservation for a capture would help all of them, and needs a limit on the bytes that a lookup may return.
+
+## 1,000 processes on one machine
+
+**The target of 30,000 orders/s is missed, and so are the 10,000 that 09c3f79 nearly carries.** Other work left the cluster 14 to 22 of the 32 vCPUs. Each load ran for 20 s with 300,000 shoppers.
+
+| Build | Ready after | Load |
+|---|---|---|
+| 09c3f79 | 14 s; once not within 28 s, although `init` had ended | 10,000/s: 1% refused, p50 428 ms |
+| Before | Never: `init` failed after 2 minutes, and had not ended after 37 s in a second run | |
+| Servers search for a silent oracle only every 500 ms (dropped) | `init` had not ended after 36 s | |
+| That, and the next row | 16, 25 s | 30,000/s: 6,600 committed a second, 69% refused and 9% unknown at first; a following run could not resolve its orders. 10,000/s did not end within 55 s. |
+| **A replica that awaits its commit record repeats its rejoin requests every 900 ms, not every 50** | 27, 14 s | 10,000/s did not end within 55 s. |
+| **And the classifier finds a suspect by binary search** | 18 s | 5,000/s: 4% refused, p50 672 ms. Then 10,000/s: 18% refused, p50 1.5 s. One run, beside less other work. |
+
+Since S37 a new replica waits for the metadata group, and meanwhile repeated requests that could not end that wait. A thousand servers doing so left the metadata leader a tenth of a core.
+We first blamed the oracle's clients, which search 50 times a second while it is silent.
+
+Under load the gateway suspected up to a third of the servers, and every server compared each suspect with each other one ten times a second, which took 30% of their CPU.
+What remains is not traced. Even 5,000 orders/s take 22 cores, so a busy server's fixed cost has probably grown: it samples its CPU 50 times a second, and watches its leaders every 25 ms.

@@ -56,6 +56,7 @@ func (c *Classifier) RecordReport(now time.Duration, observer keyspace.Address, 
 	report.Suspicions = slices.DeleteFunc(slices.Clone(report.Suspicions), func(s Suspicion) bool {
 		return s.Address == c.address && s.Incarnation != c.incarnation
 	})
+	slices.SortFunc(report.Suspicions, func(a, b Suspicion) int { return cmp.Compare(a.Address, b.Address) })
 	former, isKnown := c.reports[observer]
 	if !isKnown {
 		c.dropExpiredReports(now)
@@ -105,7 +106,10 @@ func (c *Classifier) classifyServer(now time.Duration, address keyspace.Address,
 	var gatewayMargin, peerSuspicionCount, silenceMargin int
 	var broken, working []Link
 	for observer, report := range c.reports {
-		index := slices.IndexFunc(report.Suspicions, func(s Suspicion) bool { return s.Address == address })
+		index, isFound := slices.BinarySearchFunc(report.Suspicions, address, func(s Suspicion, a keyspace.Address) int { return cmp.Compare(s.Address, a) })
+		if !isFound {
+			index = -1
+		}
 		if index >= 0 && report.Suspicions[index].IsSilent {
 			silenceMargin++
 		} else if index >= 0 {
@@ -131,9 +135,9 @@ func (c *Classifier) classifyServer(now time.Duration, address keyspace.Address,
 		c.heldUntil[address] = now + minDegradationTime
 	}
 	if _, isHeld := c.heldUntil[address]; isHeld {
-		degradation, isKnown := c.view.FindDegradation(address)
-		if !isKnown {
-			degradation = Degradation{Address: address, Since: now}
+		degradation := Degradation{Address: address, Since: now}
+		if index, isKnown := slices.BinarySearchFunc(c.view.Degraded, address, func(d Degradation, a keyspace.Address) int { return cmp.Compare(d.Address, a) }); isKnown {
+			degradation = c.view.Degraded[index]
 		}
 		degradation.IsSilent = silenceMargin > 0
 		view.Degraded = append(view.Degraded, degradation)
