@@ -110,6 +110,7 @@ of its day; [docs/](../docs/) describes today's. [bugs/](bugs/) has one report f
 - [Measuring a whole sale](sale-workloads.md)
 - [Where the time goes in a whole sale](where-the-time-goes.md)
 - [The batch path](batch-path.md)
+- [Figures of earlier commits on one machine](earlier-performance.md)
 - [Leaders on a third of a large cluster's nodes](gathered-leaders.md)
 - [Leaders on the nodes that lose the least CPU](steadiest-leaders.md)
 - [The gateway's write path on batches](gateway-batches.md)

@@ -127,6 +127,90 @@ The servers' profile after step 2, at 130,000/s on one shard a table, when they 
 
 No stage is large, and each of those changes is worth 1 to 4 µs. We know no way from here to 12 µs that keeps three equal replicas and a lock for each key.
 
+## Step 3: a quiet machine
+
+From here on, runs had 32 otherwise idle vCPUs of an AMD EPYC (Zen 3), with 6 servers and 3 or 4 gateways. Latencies are in ms.
+
+| Load | Build | Result, three alternating runs |
+|---|---|---|
+| The whole sale, 250,000/s for 70 s, 30 million shoppers | e154e10 | Passes. p99 of orders 27, 25, 25; captures 35 to 43; cancellations 65 to 80; fresh reads 67 to 77; stale ones 6 to 7; lists 42 to 48; feed 111 to 120. 101 to 105 µs an attempt. |
+| | 09c3f79 | 1 to 3 million refused, with a median of 7 to 18 s |
+| 1,000,000 placements/s offered for 15 s, 5 million shoppers | 0a3c557c | `zipf` commits 661,000, 957,000 and 722,000, and `hot` 871,000 to 877,000. 26 to 34 µs, 905 to 953 bytes. 800,000/s takes 52 / 217. |
+| | 09c3f79 | 460,000 to 523,000, and 523,000 to 539,000. 41 to 50 µs, about 1,380 bytes. |
+
+Commits 51c58b0d to 31bc55d9 followed. **Their gains were not measured one by one**; their messages have the shares of a profile that led to them. After them that load of `zipf` committed 858,000 with six gateways (one run).
+
+### The ticket sale stalled when its first holds expired
+
+Its first full run had a p99 of 1,130 at second 60. An item's selling score was reset after 10 s without a commit, and a sold-out item has none until its holds expire. So the orders of all popular items queued at once.
+The whole sale hid that, because its cancellations keep the score. Also, a pass of the expirer that outlasts a tick finds some orders again in the next, and both expiries ran.
+
+Three runs each of 20 s, with 3 million shoppers and holds of 15 s:
+
+| Build | Worst second's p99 once holds expire | Fresh reads' p99 | Lock waits | Yielded prewrites | Retried expiries |
+|---|---|---|---|---|---|
+| Before | 274, 109, 106 | 243, 128, 107 | 16,000 to 25,000 | 47,000 to 53,000 | 10,400 to 11,700 |
+| The score does not decay | 47, 39, 41 | 78, 86, 75 | 6,600 to 7,400 | 45,000 to 46,000 | 10,300 to 10,600 |
+| And a slot drops repeated keys | 42, 47, 38 | 80, 90, 78 | 5,900 to 8,500 | 8,300 to 8,900 | 0 |
+
+The second change removes work, and gains no latency. The first has a cost: an item that sold eight units long ago may answer `STOCK_RESERVED` where it used to wait.
+A new leader still inherits only 10 s of sales, so a failover between a sell-out and its expiries brings the stall back for that shard.
+`TestCounterIsSellingWhileItsLocksMostlyCommit` lost its assertion of the reset, and `TestSoldOutItemIsStillSellingWhenItsHoldsExpire` requires the opposite.
+
+### A pause at three quarters of every run
+
+Runs of 20, 30 and 60 s each had a pause of about 100 ms when three quarters of the coupons were redeemed. "Each segment resizes by itself, so it never stalls the shard" was wrong: positions are uniform, so all cross the threshold together.
+A table now copies at most two entries for each that it removes. At 950,000/s on tmpfs, that second's p99 fell from 100 to 31 for `zipf`, and from 139 to 34 for `hot` (one run each, on different machines, the second with the new PGO profile).
+`hot` at 1,000,000/s still had a second of 197 in that quarter. Growth has the same fault during a bulk load, and is not paced.
+
+### No gain
+
+| Guess | Result |
+|---|---|
+| A new PGO profile | Servers take 24.4, 24.1 and 24.7 µs at 400,000/s, and 24.8, 24.0 and 24.5 with the former one. It stays because it includes both sales and three more interfaces. |
+| Six gateways instead of four, at 1,000,000/s | 858,000 and 846,000 commit (15 and 20 s). |
+| "The stalls every half minute are merges, splits or collections" | No merge ran. Six plain writers at 750 MiB/s get that for 20 s, and then 395 to 477 for 26 s, while a small synchronous write takes up to 29 ms. |
+
+The log as the value store is compared in [history-cost.md](history-cost.md#the-log-as-the-value-store). It would write a quarter fewer bytes before merges at best, and leave as many new blocks or more, since the log could not be recycled.
+
+## Where the time goes on one machine
+
+Two minutes with 30 million shoppers, on be4ef5e5 for the sales and 7c094e28 for `zipf`. [The manual](../docs/performance.md) has all runs. Each column is one run, as p50 / p99.
+Stages come from the processes' histograms, and include the load of the catalog. One machine has no last machines, so the tail is that of the requests.
+
+| | Whole sale | The same on tmpfs | Ticket sale | `zipf`, 500,000/s |
+|---|---|---|---|---|
+| Order | 13 / 169 | 10 / 19 | 20 / 32 | 16 / 68 |
+| Wait for the gateway's flush | 2.2 / 6.3 | 2.2 / 6.4 | 2.2 / 7.3 | 2.3 / 6.0 |
+| Wait for the shard's round | 2.2 / 12 | 1.6 / 12 | 2.9 / 14 | 2.8 / 12 |
+| Raft round | 2.8 / 44 | 0.8 / 7.5 | 2.5 / 18 | 4.6 / 46 |
+| Of that, a sync of the log | 0.6 / 2.1 | 0.1 / 0.1 | 0.5 / 1.7 | 0.6 / 7.0 |
+| Oracle | 3.8 / 41 | 1.7 / 5.9 | 3.5 / 7.3 | 4.3 / 37 |
+| Cores: user; kernel; idle or waiting for the disk | 14.2; 5.2; 10.3 | 14.3; 4.8; 10.4 | 12.0; 4.9; 12.8 | 11.2; 3.3; 16.1 |
+| Disk, MB/s | 358 | 0 | 207 | 527 |
+
+The least latency is about 4 ms, which an order takes at 1,000/s. Most rejections of the ticket sale take two rounds.
+
+| CPU of a `zipf` order | µs |
+|---|---|
+| Apply, on three replicas | 6.7 |
+| Evaluation | 4.3 |
+| Checkpoints | 4.0 |
+| Servers' sockets | 2.1 |
+| Packing, Raft and the log | 1.7 |
+| Servers' scheduler, and the rest | 2.8 |
+| Gateways | 6.2 |
+| Merges, after the run | 7.4 |
+| **All**, against a target of 12 and a limit of 2.2 | **35** |
+
+### What stands in the way
+
+1. **The shared disk.** An order writes 1,025 bytes, of which 430 are new blocks. In the seconds that fail, the mean sync rises from 0.7 ms to between 2 and 9, while a quarter of the cores are idle.
+   On tmpfs the whole sale passes with every figure near or below half of its limit, and `zipf` passes at 1,000,000/s for 20 s. At the disk's sustained 430 MiB/s, even the least 500 bytes allow only 900,000 orders/s (calculated).
+   The whole sale turns a mean sync of 3 or 4 ms into a p99 of 200 or more. That amplification was not traced.
+2. **CPU.** 1,000,000/s takes 27 of 32 cores with the generator, before merges. No stage has over a fifth of the cost. The redesigns under "What is left" are each worth 1 to 4 µs.
+3. **Unexplained:** one stall of 1.6 s in `hot` at 500,000/s, which refused 777,000 orders, and one of 0.9 s in the whole sale. Neither run lost CPU to its host.
+
 ## Formats for the later work
 
 | Work | Format |

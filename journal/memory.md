@@ -69,7 +69,7 @@ eighths of the budget, or an eighth above the planned heap if that is more, and 
 
 ## Results
 
-[performance.md](../docs/performance.md#memory) has the figures at 4 GiB. All 23 shapes stay within the budget. An earlier run of the
+[earlier-performance.md](earlier-performance.md#memory) has the figures at 4 GiB. All 23 shapes stay within the budget. An earlier run of the
 first five gave gateway peaks of 2,549, 1,982, 966, 2,315 and 2,982 MiB, in the order of that table. At 1 GiB, the highest
 peaks were 948 MiB in the gateway (`amplified-replies`) and 950 in a server (`paused-server`). Servers with 1 GiB held 812 MiB after
 100 s of 50,000 orders a second.

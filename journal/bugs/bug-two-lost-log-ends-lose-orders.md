@@ -40,7 +40,7 @@ passed for a torn write. It also ignored a damaged `END`, and a failed write of 
 | Every frame in two files, synced in parallel | It is sound, and has one fsync in series. It doubles the bytes of a log that writes about 100 MB/s, and needs a second replay path. |
 
 **Cost.** A second fsync in series, and 8 KiB, in each round with records. In three alternate runs at 250,000 orders a second, the median p50 rose from 10.0 to 10.9 ms and
-the median p99 from 18.3 to 21.4 ms ([all runs](../../docs/performance.md#cost-of-the-second-fsync)). A server whose `END` is deleted or wholly destroyed is rebuilt, even if its frames are intact.
+the median p99 from 18.3 to 21.4 ms ([all runs](../earlier-performance.md#cost-of-the-second-fsync)). A server whose `END` is deleted or wholly destroyed is rebuilt, even if its frames are intact.
 
 The second fsync caused [a stop on slow disks](bug-second-fsync-stops-slow-disks.md).
 
