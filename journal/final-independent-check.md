@@ -48,6 +48,7 @@ Clusters began with 3 to 5 servers, and one with 9. The faults of servers, gatew
 - 312 added and 243 decommissioned servers, with at least 1,020 moves through a joint configuration.
 
 The runs applied 86,289 releases and 19,873 extensions. One lasted 17 minutes, so that it reached garbage collection.
+One further run of 30 s at 00fe25a2, with 79,221 calls and 59 faults, passed too. It is in none of these sums.
 
 | Further trial | Result |
 |---|---|
