@@ -138,4 +138,5 @@ of its day; [docs/](../docs/) describes today's. [bugs/](bugs/) has one report f
 - [Two tests under internal/ depended on the machine's speed](intermittent-unit-tests.md)
 - [No test covered an oversized Raft message for an older peer](oversized-raft-message-test.md)
 - [Review of the code against its libraries](library-review.md)
+- [An independent review of the final code](final-code-review.md)
 - [Suspicions that were not bugs](disproved-leads.md)
