@@ -70,3 +70,7 @@ We first blamed the oracle's clients, which search 50 times a second while it is
 
 Under load the gateway suspected up to a third of the servers, and every server compared each suspect with each other one ten times a second, which took 30% of their CPU.
 What remains is not traced. Even 5,000 orders/s take 22 cores, so a busy server's fixed cost has probably grown: it samples its CPU 50 times a second, and watches its leaders every 25 ms.
+
+On the idle machine, [the two builds are alike at 10,000/s](../docs/scale.md#1000-processes-on-one-machine) in two runs of three. One more run beside 12 busy cores refused 70%.
+In that run and at 30,000/s, a sampled server sent about 3,000 requests to the metadata group and 550 to the oracle, against under 100 and none in the good runs.
+So once servers begin to recover locks or ask for timestamps, their searches for a late oracle probably keep it late. The dropped change above should be tried again on this build.
