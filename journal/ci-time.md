@@ -98,6 +98,8 @@ On two cores, with only Go and an empty build cache, the README's demo took 86 s
 Tried and dropped: a lower memory limit under the race detector. The process that had grown to 35 GB was `test/sim` without it.
 A profile of `test/fault` under the race detector has nothing to remove: after the detector's own functions, no symbol but the kernel's scheduling has 2%.
 
+**On an idle machine the run took 442 s, against 1,917 s before** (commit 0736c334, a clean clone, warm build and module caches). Beside 20 cores of work at niceness 19 it took 650 s.
+
 ## `--changed`
 
 It maps each changed file to its package, and selects the packages whose tests depend on one. No package imports `cmd/jorvik`, so a change to its

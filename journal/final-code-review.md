@@ -67,6 +67,7 @@ All on a 32-core virtual machine that ran other tests, at the lowest priority. A
 | `TestSeeds`, 2,000 from 46000000 | f0241de2 | All pass |
 | The same, 1,000 from 46100000, packing off the loop | a906574f | All pass |
 | **The same, 10,000 from 47000000** | be4ef5e5 | All pass, in 121 minutes of CPU |
+| The same, 10,000 from 49000000 | 0736c334, the final code | All pass |
 | The same, 6,000 from 48000000, after 4299ef13 changed the pace of rejoin requests | 44ba01a9 | All pass |
 | `RandomFaults`, 1,000 from 46000000 and 1,000 from 47000000 | a906574f, 44ba01a9 | All pass |
 | `RestoresMatch`, 1,000 from 46000000 | 7c094e28 | All pass |
