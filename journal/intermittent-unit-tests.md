@@ -36,3 +36,9 @@ These exceed the product's own timeouts, so the tests stay as they are.
 
 - A gateway that is paused for 3 s fails a command of `internal/cli` at `connectTimeout`.
 - If every fsync takes 150 ms, the import of 5,001 coupons exceeds the command's 30 s. At 600 ms, clusters do not become ready.
+
+## `TestSaleDetectsWrongAnswers`
+
+Its case of a cached read that never changes found no violation in one of five whole CI runs, under the race detector. 96 runs of that case alone passed, so **the cause is not established**.
+A read can be caught only if a commit was acknowledged before it was due, so a stall of seconds could leave none. The same 1,000 orders now take 8 s instead of 4,
+with the same assertions, and a failure prints the run's failed calls.

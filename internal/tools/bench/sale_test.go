@@ -249,11 +249,11 @@ func TestSaleDetectsWrongAnswers(t *testing.T) {
 				test.edit(response)
 				return nil
 			})
-			config.Spec = config.Spec.Scale(250, 4*time.Second)
+			config.Spec = config.Spec.Scale(125, 8*time.Second)
 			config.Spec.HoldTimeoutMs, config.Spec.Accounts, config.Spec.StockReadRate = 3_600_000, 1000, 100
 			config.Spec.BatchStockReads = strings.HasPrefix(test.name, "batch")
 			report := runWorkload(t, config)
-			assert.Contains(t, strings.Join(report.Violations, "\n"), test.expected)
+			assert.Contains(t, strings.Join(report.Violations, "\n"), test.expected, "failed calls: %v", report.ErrorExamples)
 			assert.False(t, report.Summary.SalePassed)
 		})
 	}
