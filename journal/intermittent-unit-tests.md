@@ -42,3 +42,7 @@ These exceed the product's own timeouts, so the tests stay as they are.
 Its case of a cached read that never changes found no violation in one of five whole CI runs, under the race detector. 96 runs of that case alone passed, so **the cause is not established**.
 A read can be caught only if a commit was acknowledged before it was due, so a stall of seconds could leave none. The same 1,000 orders now take 8 s instead of 4,
 with the same assertions, and a failure prints the run's failed calls.
+
+## `TestRunDetectsWrongAnswers/oversold`
+
+It falsified every 25th order if that was rejected. 26 of them caused 100 other violations, which displaced the expected one from the report. It now falsifies every 50th, at most about 20.

@@ -145,8 +145,9 @@ func rejectTenthResult(reason jorvikv1.RejectReason) func(proto.Message) {
 }
 
 func TestRunDetectsWrongAnswers(t *testing.T) {
+	// Each falsified order adds up to four violations, and the expected one must be among the first maxReportedViolations.
 	commitRejected := editResults(func(result *jorvikv1.PlaceOrderResult) {
-		if result.Outcome.CommitTs == 0 && result.Sequence%25 == 0 {
+		if result.Outcome.CommitTs == 0 && result.Sequence%50 == 0 {
 			result.Outcome = &jorvikv1.Outcome{Status: jorvikv1.OutcomeStatus_OUTCOME_STATUS_COMMITTED, CommitTs: 1}
 		}
 	})
