@@ -46,3 +46,9 @@ with the same assertions, and a failure prints the run's failed calls.
 ## `TestRunDetectsWrongAnswers/oversold`
 
 It falsified every 25th order if that was rejected. 26 of them caused 100 other violations, which displaced the expected one from the report. It now falsifies every 50th, at most about 20.
+
+## `TestCursorsOfAnEmptyClusterDifferFromBackupsOfTheSameMillisecond`
+
+It failed a whole CI run. It took the `resolved_ts` of a stream's first response for a tagged cursor, but a pass that takes longer than one interval is sent in parts,
+which keep the cursor 0, as the manual says. With 40 processes on two cores, 569 runs failed, each with the cursor 0. It now reads until the first cursor above 0, with the same
+assertions, and 800 of 800 such runs pass.

@@ -29,11 +29,7 @@ func TestCursorsOfAnotherClusterAreRefusedWithoutTheClusterID(t *testing.T) {
 		other.getFreshTS,
 		func() uint64 { return callOK(other, other.ListOrders, new(jorvikv1.ListOrdersRequest)).SnapshotTs },
 		func() uint64 { return callOK(other, other.ListItems, new(jorvikv1.ListItemsRequest)).SnapshotTs },
-		func() uint64 {
-			response, err := callOK(other, other.WatchOrders, new(jorvikv1.WatchOrdersRequest)).Recv()
-			require.NoError(t, err)
-			return response.ResolvedTs
-		},
+		other.getFirstResolvedTS,
 	} {
 		var cursor uint64
 		// Timestamps are ahead of the clocks for 250 ms after an election.

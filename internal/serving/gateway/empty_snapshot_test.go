@@ -14,15 +14,14 @@ import (
 func TestCursorsOfAnEmptyClusterDifferFromBackupsOfTheSameMillisecond(t *testing.T) {
 	const maxCounter uint64 = 1<<keyspace.LogicalBits - 1
 	f := startFixture(t)
-	first, err := callOK(f, f.WatchOrders, new(jorvikv1.WatchOrdersRequest)).Recv()
-	require.NoError(t, err)
-	cursors := []uint64{first.ResolvedTs, f.getFreshTS(), callOK(f, f.ListOrders, &jorvikv1.ListOrdersRequest{ChangedAfterTs: first.ResolvedTs}).SnapshotTs}
+	resolvedTS := f.getFirstResolvedTS()
+	cursors := []uint64{resolvedTS, f.getFreshTS(), callOK(f, f.ListOrders, &jorvikv1.ListOrdersRequest{ChangedAfterTs: resolvedTS}).SnapshotTs}
 	require.IsNonDecreasing(t, cursors)
 	f.createCatalog(1, 20)
 	commitTS := f.placeOrder(newOrder("first")).CommitTs
 	require.Less(t, f.readBackup(new(jorvikv1.BackupRequest)).SnapshotTs&maxCounter, maxCounter)
 	for _, cursor := range cursors {
-		require.True(t, keyspace.Timestamp(cursor).HasTag(uint64(f.gateway.metadata.GetClusterID())))
+		require.True(t, keyspace.Timestamp(cursor).HasTag(uint64(f.gateway.metadata.GetClusterID())), "cursor %d of %v", cursor, cursors)
 		f.requireCursorCode(codes.OK, cursor)
 		require.Len(t, f.receiveUntil(callOK(f, f.WatchOrders, &jorvikv1.WatchOrdersRequest{AfterTs: cursor}), commitTS), 1)
 	}

@@ -20,6 +20,16 @@ func (f *fixture) getFreshTS() uint64 {
 	return callOK(f, f.ReadSnapshot, &jorvikv1.ReadSnapshotRequest{}).SnapshotTs
 }
 
+// getFirstResolvedTS returns the first cursor above 0 of a new stream. Responses keep the cursor 0 while a shard's scan is pending.
+func (f *fixture) getFirstResolvedTS() (resolvedTS uint64) {
+	for stream := callOK(f, f.WatchOrders, new(jorvikv1.WatchOrdersRequest)); resolvedTS == 0; {
+		response, err := stream.Recv()
+		require.NoError(f.t, err)
+		resolvedTS = response.ResolvedTs
+	}
+	return resolvedTS
+}
+
 // receiveUntil returns the orders that stream sends until it has resolved timestamp.
 func (f *fixture) receiveUntil(stream jorvikv1.OrderService_WatchOrdersClient, timestamp uint64) (orders []*jorvikv1.Order) {
 	for resolvedTS := uint64(0); resolvedTS < timestamp; {
