@@ -50,7 +50,7 @@ func TestUnavailableShardDelaysNoExpiryThatAvoidsIt(t *testing.T) {
 		"most holds need it": {0.9, 70_000, 7 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runOverloadWithSeed(t, 1, 3, 1, time.Microsecond, func(o *overload) {
+			runLongTrace(t, func(o *overload) {
 				o.enableExpiry(test.duration + time.Second)
 				unavailableItem, healthyItem := formatID("item", 0), formatID("item", 1)
 				unavailableShard := o.findStockShard(unavailableItem)
@@ -84,7 +84,7 @@ func TestUnavailableShardDelaysNoExpiryThatAvoidsIt(t *testing.T) {
 }
 
 func TestHoldDoesNotWaitForTheNextScan(t *testing.T) {
-	runOverloadWithSeed(t, 1, 3, 1, time.Microsecond, func(o *overload) {
+	runOverload(t, 3, 1, time.Microsecond, func(o *overload) {
 		o.enableExpiry(time.Second)
 		o.startStream(newItemShape("item-0"), 200, time.Second).waitForAnswers()
 		o.RunFor(2 * time.Second)

@@ -77,7 +77,7 @@ func TestUnitsAreOnSaleOnceTheCallThatReturnedThemIsAnswered(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runOverloadWithSeed(t, 1, 3, 2, time.Microsecond, func(o *overload) {
+			runOverload(t, 3, 2, time.Microsecond, func(o *overload) {
 				o.createScarceItems(1, stock)
 				o.startStream(newScarceShape(1, 1), stock, 0).waitForAnswers()
 				callService(o, (*order.Service).CaptureOrder, &jorvikv1.CaptureOrderRequest{OrderId: "order-2"})
