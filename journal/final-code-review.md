@@ -20,7 +20,7 @@ Not read: the placement planner apart from replacements, the balancer, the move 
 | Finding | Found by | Change |
 |---|---|---|
 | An exported account with `blocked` was imported as one that can order. | Reading | The import refuses the row, also into the cluster that has the account. |
-| [An accepted loss can continue from a superseded log](bugs/bug-accepted-loss-contradicts-a-forced-entry.md), and then needs a second command. | The long recovery model | **Open.** That walk fails with `-long`. |
+| [An accepted loss can continue from a superseded log](bugs/bug-accepted-loss-contradicts-a-forced-entry.md), and then needs a second command. | The long recovery model | Fixed later. That walk failed with `-long`. |
 | A pooled `storage.lookup` kept closed stores alive. A long run of seeds took 19 GB. | A run that was killed for lack of memory | It drops its runs. The live heap after 90 seeds fell from 589 MB to under 110. |
 | The test of restores kept each seed's simulation, about 30 MB. | The same | Its cleanup drops the reference. |
 | Three panics on records that pass their checksum but are malformed: an initial shard without replicas, a block of batch records with a wrong count, a revert to an entry that no fragment has. | Fuzzing | Each is handled. No code path was found that writes one. |

@@ -77,6 +77,7 @@ var weakenedCases = []weakenedCase{
 	{"never_rewrites_entry", neverRewritesEntry, lostSurvivor, propertyAutomatic},
 	{"ignores_unsplit_ranges", ignoresUnsplitRanges, threeSplitWalks, propertyAutomatic},
 	{"forgets_planned_removal", forgetsPlannedRemoval, fiveVoterWalks.addColdStarts(), propertyOneHistory},
+	{"compares_only_last_entries", comparesOnlyLastEntries, moveWalks.addColdStarts(), propertyR5},
 
 	{"ignores_damaged_log", ignoresDamagedLog, damagedAndOld.limitTerm(3), propertyR1},
 	{"never_copies_damaged_log", neverCopiesDamagedLog, damagedStore, propertyAutomatic},

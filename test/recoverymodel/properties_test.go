@@ -124,7 +124,9 @@ func (m *model) checkPlan(r *run, plan recovery.Plan, source int) {
 		// Unlike a server's random tokens, the model's repeat after a restart.
 		isStillStopped := g.replicas[i].token == r.views[i].replica.token && m.servers[i].restartCount == r.views[i].restartCount
 		isReportMissing := isStillStopped && !m.hasEntry(kept, g.replicas[i].reportedCommit)
-		if !r.acceptsLoss && (isReportMissing || !m.hasEntry(kept, r.views[i].replica.commit)) {
+		// Even an accepted loss keeps the commits of an intact member.
+		mayLoseCommit := r.acceptsLoss && member.Report.Condition != recovery.ConditionIntact
+		if !r.acceptsLoss && isReportMissing || !mayLoseCommit && !m.hasEntry(kept, r.views[i].replica.commit) {
 			m.violated |= propertyR4
 		}
 	}

@@ -66,3 +66,21 @@ func TestOverlappingCommandsKeepTheRules(t *testing.T) {
 		require.Zero(t, violated, c.name)
 	}
 }
+
+// A has forced a membership and died. B has the log before that entry, and D a later term of a deposed leader.
+func TestAcceptedLossIgnoresALogThatAForcedEntrySuperseded(t *testing.T) {
+	c := weakenedCase{"compares_only_last_entries", noWeakening, moveWalks.addColdStarts(), safety | reachability}
+	trace := c.loadTrace(t)
+	taken, violated := c.replayTrace(noWeakening, trace)
+	require.Equal(t, trace, formatTrace(taken), "every step must be enabled")
+	require.Zero(t, violated)
+
+	m := newModel(c.scenario, noWeakening, c.checked)
+	for _, next := range taken {
+		m.takeStep(next)
+	}
+	g := &m.groups[parentGroup]
+	commit := g.replicas[getServer("B")].commit
+	require.True(t, m.commitAll(m.getServers()&^serverA, m.recoverByCommand))
+	require.True(t, m.hasEntry(g.acknowledged, commit), "the group must keep the commit of B")
+}

@@ -170,21 +170,3 @@ func TestKnownBugLaggingVotersRejectAColdStartThatCommittedTheirMembership(t *te
 	require.Zero(t, m.findOldCopies(g))
 	require.Equal(t, serverA, m.findLaggingVoterWithLateCommit(g, running))
 }
-
-// It passes only while the bug exists. A has forced a membership and died. B has the log before that entry, and D a
-// later term of a deposed leader. See journal/bugs/bug-accepted-loss-contradicts-a-forced-entry.md.
-func TestKnownBugAcceptedLossContinuesFromALogThatAForcedEntrySuperseded(t *testing.T) {
-	c := weakenedCase{"known_survivor_contradicts_forced_entry", noWeakening, moveWalks.addColdStarts(), safety}
-	trace := c.loadTrace(t)
-	taken, violated := c.replayTrace(noWeakening, trace)
-	require.Equal(t, trace, formatTrace(taken), "every step must be enabled")
-	require.Zero(t, violated)
-
-	m := newModel(c.scenario, noWeakening, c.checked)
-	for _, next := range taken {
-		m.takeStep(next)
-	}
-	running := m.getServers() &^ serverA
-	require.False(t, m.commitAll(running, m.recoverByCommand))
-	require.True(t, m.commitAll(running&^serverB, m.recoverByCommand), "a second command that also names B keeps every commit")
-}

@@ -74,6 +74,7 @@ const (
 	neverRewritesEntry
 	ignoresUnsplitRanges
 	forgetsPlannedRemoval
+	comparesOnlyLastEntries
 
 	// R6.
 	ignoresDamagedLog
@@ -250,6 +251,8 @@ func (w weakening) filterReport(report *recovery.ReplicaReport) {
 		report.History = recovery.History{}
 	case w == ignoresMissedColdStart:
 		report.RelayedCommits = &recovery.RelayedCommits{}
+	case w == comparesOnlyLastEntries:
+		report.Commit = recovery.EntryID{}
 	case w == forgetsDeclaredNodes:
 		report.DeclaredNodes = nil
 	case w == ignoresPendingChanges:

@@ -48,6 +48,8 @@ type group struct {
 	required              []keyspace.Replica
 	// missing and silent divide the required voters that are not in members.
 	missing, silent []keyspace.Replica
+	// requiredCommit is the result of findNewestIntactCommit once the plan loses commits, and zero before.
+	requiredCommit EntryID
 }
 
 func newGroup(shard keyspace.ShardID, survey *Survey, authority Authority, isStoppedOnly bool) *group {

@@ -93,6 +93,7 @@ func (g *group) plan() (Plan, error) {
 			return Plan{}, err
 		}
 		// No other replica is kept then, so the newest log of any member loses least.
+		g.requiredCommit = g.findNewestIntactCommit()
 		survivor, source, isFound = g.chooseSurvivor(slices.Concat(candidates, g.members, g.listRetainedLogs()))
 	}
 	if !isFound {
@@ -102,7 +103,7 @@ func (g *group) plan() (Plan, error) {
 	plan.SkipsVoters = survivor.Report.PrefixCondition == 0 && !g.known.HasRemoved(survivor.ID) &&
 		!slices.ContainsFunc(candidates, func(m Member) bool { return m.ID == survivor.ID })
 	for _, m := range g.members {
-		if CompareEntries(m.getLastEntry(), source.getLastEntry()) > 0 {
+		if g.compareLogs(m, source) > 0 {
 			plan.NewerLogs = append(plan.NewerLogs, m)
 		}
 	}
@@ -262,13 +263,13 @@ func (g *group) chooseSurvivor(candidates []Member) (survivor, source Member, is
 		}
 		best := candidate
 		for _, damaged := range candidates {
-			if damaged.isDamaged() && CompareEntries(damaged.getLastEntry(), best.getLastEntry()) > 0 && g.canCopy(candidate, damaged) {
+			if damaged.isDamaged() && g.compareLogs(damaged, best) > 0 && g.canCopy(candidate, damaged) {
 				best = damaged
 			}
 		}
 		// ConditionIntact precedes ConditionRepaired.
-		if cmp.Or(CompareEntries(best.getLastEntry(), source.getLastEntry()), g.compareBypasses(candidate, survivor),
-			cmp.Compare(survivor.Report.Condition, candidate.Report.Condition), CompareEntries(candidate.getLastEntry(), survivor.getLastEntry())) > 0 {
+		if cmp.Or(g.compareLogs(best, source), g.compareBypasses(candidate, survivor),
+			cmp.Compare(survivor.Report.Condition, candidate.Report.Condition), g.compareLogs(candidate, survivor)) > 0 {
 			survivor, source, isFound = candidate, best, true
 		}
 	}
@@ -313,9 +314,8 @@ func (g *group) explainNoSurvivor() error {
 func (g *group) isComplete(survivor, source Member, candidates []Member) bool {
 	log, newest := source.Report.Log, g.survey.findNewestDescriptor(g.known.ID)
 	logged, _ := g.findCopiedDescriptor(survivor, source)
-	// Only the history has the terms of the entries that log has truncated.
 	lacksCommit := func(m Member) bool {
-		return !log.Contains(m.Report.Commit) || !log.Contains(m.Report.MissingCommit) || source.Report.History.Excludes(m.Report.Commit)
+		return !source.hasCommit(m.Report.Commit) || !log.Contains(m.Report.MissingCommit)
 	}
 	isNewer := func(m Member) bool { return CompareEntries(m.getLastEntry(), log.GetLast()) > 0 }
 	return log.Contains(g.known.Entry) && logged.Epoch >= newest.Epoch && logged.Range.End <= newest.Range.End && !g.survey.hasChild(logged.Range) &&
