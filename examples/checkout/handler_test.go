@@ -8,6 +8,8 @@ import (
 	"net/http/httptest"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -79,14 +81,23 @@ func TestCheckout(t *testing.T) {
 	assert.Equal(t, "expired", pay("cart-8"))
 	paymentTimeout = time.Hour
 
-	// Each run of fulfilment ends after one shipment, with the cursor saved.
+	// Each run of fulfilment ends once the saved cursor covers a shipment. The feed may send an order before that cursor.
 	cursorPath := filepath.Join(t.TempDir(), "cursor")
 	shipNext := func() (orderIDs []string) {
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		defer cancel()
+		ctx, cancel := context.WithCancel(t.Context())
+		var captureTS atomic.Uint64
+		var cursorWait sync.WaitGroup
+		defer cursorWait.Wait()
+		cursorWait.Go(func() {
+			defer cancel()
+			assert.Eventually(t, func() bool {
+				cursor, err := readCursor(cursorPath)
+				return err == nil && captureTS.Load() != 0 && cursor >= captureTS.Load()
+			}, time.Minute, time.Millisecond)
+		})
 		require.ErrorIs(t, fulfilOrders(ctx, store, cursorPath, func(order *jorvikv1.Order) error {
 			orderIDs = append(orderIDs, order.OrderId)
-			cancel()
+			captureTS.Store(order.StateCommitTs)
 			return nil
 		}), context.Canceled)
 		return orderIDs
