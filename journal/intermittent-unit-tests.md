@@ -39,9 +39,18 @@ These exceed the product's own timeouts, so the tests stay as they are.
 
 ## `TestSaleDetectsWrongAnswers`
 
-Its case of a cached read that never changes found no violation in one of five whole CI runs, under the race detector. 96 runs of that case alone passed, so **the cause is not established**.
-A read can be caught only if a commit was acknowledged before it was due, so a stall of seconds could leave none. The same 1,000 orders now take 8 s instead of 4,
+Its case of a cached read that never changes found no violation in one of five whole CI runs, under the race detector. 96 runs of that case alone passed.
+A read can be caught only if a commit and its capture were acknowledged before it. The same 1,000 orders now take 8 s instead of 4,
 with the same assertions, and a failure prints the run's failed calls.
+
+**The cause, found later.** The reference store delayed orders far more than reads. Each order of a stream's message queued for the store's mutex behind the concurrent reads,
+and each call scanned every hold with a timeout under that mutex, which was half of the store's CPU time. The four cases of 4 s, on four busy cores, answered
+reads in 0.7 s and orders in 3 to 4.6 s (medians), so the reads could end before the first capture. The failed run had also taken 9 s. A more starved run reproduced a case without a violation.
+
+| Change of the store | Gain by itself |
+|---|---|
+| Holds are sorted by their expiry. | One case alone, three runs each: the orders' p99 fell from 135-283 ms to 16-24. It did not help the starved runs. |
+| A message of orders takes the mutex once. | With both changes, 16 starved cases each, at the same time: the orders' median fell from about 3.1 s to 1.3, near that of the reads. |
 
 ## `TestRunDetectsWrongAnswers/oversold`
 
@@ -52,3 +61,9 @@ It falsified every 25th order if that was rejected. 26 of them caused 100 other 
 It failed a whole CI run. It took the `resolved_ts` of a stream's first response for a tagged cursor, but a pass that takes longer than one interval is sent in parts,
 which keep the cursor 0, as the manual says. With 40 processes on two cores, 569 runs failed, each with the cursor 0. It now reads until the first cursor above 0, with the same
 assertions, and 800 of 800 such runs pass.
+
+## `TestCheckout`
+
+**Found by** reading, after the failure above. The test stopped fulfilment at its first shipment, and assumed that the saved cursor covered that order. A pass that is sent in parts
+keeps the earlier cursor, so the next run shipped the order again, as the example documents. With an interval of 50 µs in the feed, at least 3 of 4 runs failed.
+Each run now ends once the saved cursor has reached the capture, with the same assertions, and 6 of 6 such runs pass.

@@ -20,10 +20,14 @@ import (
 
 // PlaceOrder implements OrderService.
 func (s *Store) PlaceOrder(_ context.Context, request *jorvikv1.PlaceOrderRequest) (*jorvikv1.PlaceOrderResponse, error) {
+	defer s.lock()()
+	return s.placeOrder(request)
+}
+
+func (s *Store) placeOrder(request *jorvikv1.PlaceOrderRequest) (*jorvikv1.PlaceOrderResponse, error) {
 	if request.IsFree != (request.Amount == 0) {
 		return nil, status.Errorf(codes.InvalidArgument, "amount is %d, but is_free is %t", request.Amount, request.IsFree)
 	}
-	defer s.lock()()
 	decided, exists := s.decisions[request.OrderId]
 	if !exists {
 		decided = decision{request, s.applyOrder(request)}
@@ -57,14 +61,18 @@ func (s *Store) PlaceOrders(stream jorvikv1.OrderService_PlaceOrdersServer) erro
 			return err
 		}
 		results := &jorvikv1.PlaceOrdersResponse{}
+		// If each order queued for the mutex, a backlog of other calls would delay the orders many times as long as those.
+		s.mutex.Lock()
 		for _, request := range batch.Orders {
-			response, err := s.PlaceOrder(stream.Context(), request)
+			s.advanceClock()
+			response, err := s.placeOrder(request)
 			results.Results = append(results.Results, &jorvikv1.PlaceOrderResult{
 				OrderId: request.OrderId, Sequence: sequence, Outcome: response.GetOutcome(), State: response.GetState(),
 				ErrorCode: int32(status.Code(err)),
 			})
 			sequence++
 		}
+		s.mutex.Unlock()
 		if err := stream.Send(results); err != nil {
 			return err
 		}
@@ -83,7 +91,7 @@ func (s *Store) applyOrder(request *jorvikv1.PlaceOrderRequest) *jorvikv1.Outcom
 	placedAt := keyspace.Timestamp(s.clock).Time()
 	if order.PlacedAt = timestamppb.New(placedAt); request.HoldTimeoutMs != 0 {
 		order.ExpiresAt = timestamppb.New(placedAt.Add(time.Duration(request.HoldTimeoutMs) * time.Millisecond))
-		s.timedOrders = append(s.timedOrders, order)
+		s.scheduleExpiry(order)
 	}
 	s.orders.put(order.OrderId, s.clock, order)
 	s.moveUnits(order, 1)
@@ -172,15 +180,26 @@ func (s *Store) CancelOrder(_ context.Context, request *jorvikv1.CancelOrderRequ
 	return response, err
 }
 
+func (s *Store) scheduleExpiry(order *jorvikv1.Order) {
+	index, _ := slices.BinarySearchFunc(s.timedOrders, order.ExpiresAt.AsTime(), func(other *jorvikv1.Order, expiresAt time.Time) int {
+		return other.ExpiresAt.AsTime().Compare(expiresAt)
+	})
+	s.timedOrders = slices.Insert(s.timedOrders, index, order)
+}
+
 // expireHolds runs before each call, with a timestamp of its own.
 func (s *Store) expireHolds() {
-	s.timedOrders = slices.DeleteFunc(s.timedOrders, func(order *jorvikv1.Order) bool {
-		isDue := !keyspace.Timestamp(s.clock).Time().Before(s.orders.get(order.OrderId, s.clock).ExpiresAt.AsTime())
-		if isDue {
-			_, _ = s.changeState(order.OrderId, jorvikv1.OrderState_ORDER_STATE_EXPIRED) // A captured order stays.
+	isDue := func(order *jorvikv1.Order) bool {
+		return !keyspace.Timestamp(s.clock).Time().Before(order.ExpiresAt.AsTime())
+	}
+	for len(s.timedOrders) > 0 && isDue(s.timedOrders[0]) {
+		latest := s.orders.get(s.timedOrders[0].OrderId, s.clock)
+		if s.timedOrders = s.timedOrders[1:]; isDue(latest) {
+			_, _ = s.changeState(latest.OrderId, jorvikv1.OrderState_ORDER_STATE_EXPIRED) // A captured order stays.
+		} else {
+			s.scheduleExpiry(latest) // It was extended.
 		}
-		return isDue
-	})
+	}
 	s.clock++
 }
 

@@ -59,7 +59,7 @@ type Store struct {
 	coupons   table[jorvikv1.Coupon]
 	orders    table[jorvikv1.Order]
 	purchased map[purchaseKey]int64
-	// timedOrders have an expires_at that has not been reached.
+	// timedOrders have an expires_at that has not been reached, and are sorted by it. An entry may predate an extension.
 	timedOrders []*jorvikv1.Order
 	decisions   map[string]decision
 	releases    map[string]releaseResult
@@ -93,9 +93,13 @@ func (s *Store) Serve(t testing.TB, options ...grpc.ServerOption) (address strin
 // lock acquires the mutex and advances the clock, so that each call has a timestamp of its own.
 func (s *Store) lock() (unlock func()) {
 	s.mutex.Lock()
+	s.advanceClock()
+	return s.mutex.Unlock
+}
+
+func (s *Store) advanceClock() {
 	s.clock = max(s.clock+1, uint64(keyspace.NewTimestamp(time.Now())))
 	s.expireHolds()
-	return s.mutex.Unlock
 }
 
 func (s *Store) addStock(itemID string, stock, supplied int64) {
