@@ -29,42 +29,75 @@ func (m *model) checkState(result *outcome, taken step) (isViolated bool) {
 	return result.violated != 0
 }
 
+// searchTree holds the states of a breadth-first search as the steps that led to them, since a state takes about 2 KB.
+type searchTree struct {
+	// edges is in the order of discovery. Index 0 is the initial state.
+	edges []edge
+	// path holds, by depth, the state that loadState has last computed and its ancestors.
+	path []indexedState
+}
+
+type edge struct {
+	from  int32
+	taken step
+}
+
+type indexedState struct {
+	state
+	index int32
+}
+
+// loadState sets m.state to the state at index. Consecutive indexes share most ancestors, so it repeats few steps.
+func (t *searchTree) loadState(m *model, index int32, depth int) {
+	if depth == len(t.path) {
+		t.path = append(t.path, indexedState{})
+	}
+	if t.path[depth].index == index {
+		m.state = t.path[depth].state
+		return
+	}
+	t.loadState(m, t.edges[index].from, depth-1)
+	if _, isWithinLimit := m.takeStep(t.edges[index].taken); !isWithinLimit {
+		panic("a step is not deterministic: " + t.edges[index].taken.String())
+	}
+	t.path[depth] = indexedState{m.state, index}
+}
+
+// getLastTrace returns the steps that lead to the state that was discovered last.
+func (t *searchTree) getLastTrace() (trace []step) {
+	for index := int32(len(t.edges) - 1); index > 0; index = t.edges[index].from {
+		trace = slices.Insert(trace, 0, t.edges[index].taken)
+	}
+	return trace
+}
+
 // searchBreadthFirst stops at a shortest counterexample, or after maxStateCount states.
 func (m *model) searchBreadthFirst(maxStateCount int) (result outcome) {
-	type edge struct {
-		from  int32
-		taken step
-	}
-	edges, frontier, firstIndex := []edge{{}}, []*state{new(m.state)}, 0
+	tree := searchTree{edges: []edge{{}}, path: []indexedState{{state: m.state}}}
 	seen := map[uint64]struct{}{m.getFingerprint(): {}}
 	var steps []step
-	for ; len(frontier) > 0; result.depth++ {
-		var successors []*state
-		for offset, current := range frontier {
-			m.state, frontier[offset] = *current, nil
+	for index := int32(0); int(index) < len(tree.edges); result.depth++ {
+		for endIndex := int32(len(tree.edges)); index < endIndex; index++ {
+			tree.loadState(m, index, result.depth)
 			steps = m.listSteps(steps[:0])
 			for _, next := range steps {
 				isEnabled, isWithinLimit := m.takeStep(next)
 				if seenCount := len(seen); isWithinLimit {
 					if seen[m.getFingerprint()] = struct{}{}; len(seen) > seenCount {
-						edges, successors = append(edges, edge{int32(firstIndex + offset), next}), append(successors, new(m.state))
-						if m.checkState(&result, next) {
-							for index := int32(len(edges) - 1); index > 0; index = edges[index].from {
-								result.trace = slices.Insert(result.trace, 0, edges[index].taken)
-							}
+						if tree.edges = append(tree.edges, edge{index, next}); m.checkState(&result, next) {
+							result.trace = tree.getLastTrace()
 							return result
 						}
 					}
 				}
 				if isEnabled {
-					m.state = *current
+					m.state = tree.path[result.depth].state
 				}
 			}
 			if result.stateCount >= maxStateCount {
 				return result
 			}
 		}
-		firstIndex, frontier = firstIndex+len(frontier), successors
 	}
 	result.isExhaustive = true
 	return result
