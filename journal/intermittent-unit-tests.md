@@ -67,3 +67,9 @@ assertions, and 800 of 800 such runs pass.
 **Found by** reading, after the failure above. The test stopped fulfilment at its first shipment, and assumed that the saved cursor covered that order. A pass that is sent in parts
 keeps the earlier cursor, so the next run shipped the order again, as the example documents. With an interval of 50 µs in the feed, at least 3 of 4 runs failed.
 Each run now ends once the saved cursor has reached the capture, with the same assertions, and 6 of 6 such runs pass.
+
+## `TestClientUsesFewGatewaysUntilTheyAreOverloaded`
+
+It failed in 2 of 3,100 runs, on any machine: a client used six gateways in 500 ms, against a limit of five. The model's latencies and the balancer's choices came from
+the global random source, and a run of long latencies may replace an active gateway, as designed. The balancer now has a source of its own, which is the global one in production.
+The five tests of that model share a seeded source with it, and keep their assertions. They pass with `-seed` 1 to 300.

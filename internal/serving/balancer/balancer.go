@@ -51,6 +51,7 @@ const (
 // Balancer is one client's choice among gateways. It is safe for concurrent use.
 type Balancer[G Gateway] struct {
 	origin time.Time
+	random *rand.Rand // Its source is safe for concurrent use.
 	// nextComparison is the time.Duration from origin to the end of the interval.
 	nextComparison atomic.Int64
 	lateLimit      atomic.Int64 // A time.Duration.
@@ -68,9 +69,14 @@ type view[G Gateway] struct {
 	measuredKind         RequestKind
 }
 
+// globalSource is the source of the functions of package rand.
+type globalSource struct{}
+
+func (globalSource) Uint64() uint64 { return rand.Uint64() }
+
 // New returns a Balancer without gateways.
 func New[G Gateway](now time.Time) *Balancer[G] {
-	b := &Balancer[G]{origin: now, activeCount: minActiveCount, rotatedAt: now}
+	b := &Balancer[G]{origin: now, random: rand.New(globalSource{}), activeCount: minActiveCount, rotatedAt: now}
 	b.view.Store(&view[G]{})
 	return b
 }
@@ -114,16 +120,16 @@ func (b *Balancer[G]) Select(now time.Time, kind RequestKind, excluded G) (selec
 	current := b.view.Load()
 	isUsable := func(gateway G) bool { return gateway != excluded && gateway.IsSelectable() }
 	if count := len(current.standby); count > 0 && kind == current.measuredKind &&
-		rand.Float64() < min(float64(count)*minShare, maxProbeFraction) {
-		probed := current.standby[rand.IntN(count)]
+		b.random.Float64() < min(float64(count)*minShare, maxProbeFraction) {
+		probed := current.standby[b.random.IntN(count)]
 		if meter := probed.GetMeter(); meter.RequestCount.Load() == 0 && !meter.IsPaused() && isUsable(probed) {
 			return probed, true
 		}
 	}
-	for offset, start := 0, rand.Int32(); offset < len(current.active); offset++ {
+	for offset, start := 0, b.random.Int32(); offset < len(current.active); offset++ {
 		candidate := current.active[(int(start)+offset)%len(current.active)]
 		meter := candidate.GetMeter()
-		if kind != current.measuredKind && meter.getShare() < minUnmeasuredShare || !meter.drawCandidacy() || !isUsable(candidate) {
+		if kind != current.measuredKind && meter.getShare() < minUnmeasuredShare || !meter.drawCandidacy(b.random) || !isUsable(candidate) {
 			continue
 		}
 		if !exists {
@@ -137,7 +143,7 @@ func (b *Balancer[G]) Select(now time.Time, kind RequestKind, excluded G) (selec
 	if exists {
 		return selected, true
 	}
-	for offset, start := 0, rand.Int32(); offset < len(current.all); offset++ {
+	for offset, start := 0, b.random.Int32(); offset < len(current.all); offset++ {
 		candidate := current.all[(int(start)+offset)%len(current.all)]
 		if isUsable(candidate) && (!exists || compareShares(candidate, selected) < 0) {
 			selected, exists = candidate, true
@@ -189,7 +195,7 @@ func (b *Balancer[G]) compareGateways(now time.Time) {
 // chooseActive divides the selectable gateways. Equal shares are ordered at random, so clients choose differently.
 func (b *Balancer[G]) chooseActive(now time.Time, all []G) (active, standby []G) {
 	ranked := slices.DeleteFunc(slices.Clone(all), func(gateway G) bool { return !gateway.IsSelectable() })
-	rand.Shuffle(len(ranked), func(i, j int) { ranked[i], ranked[j] = ranked[j], ranked[i] })
+	b.random.Shuffle(len(ranked), func(i, j int) { ranked[i], ranked[j] = ranked[j], ranked[i] })
 	// An active gateway keeps its rank against a standby with less than twice its share.
 	getPriority := func(gateway G) float64 {
 		if meter := gateway.GetMeter(); meter.isActive {

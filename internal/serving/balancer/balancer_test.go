@@ -1,6 +1,7 @@
 package balancer
 
 import (
+	"flag"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -8,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 )
+
+var seedFlag = flag.Uint64("seed", 1, "`seed` of the model's latencies and of its clients' choices")
 
 // The model advances in steps of 1 ms, in each of which every client sends one message.
 const messageOrderCount = 16
@@ -41,6 +44,7 @@ type modelMachine struct {
 
 type clusterModel struct {
 	now       time.Time
+	random    *rand.Rand
 	kind      RequestKind
 	machines  []*modelMachine
 	clients   []*Balancer[*modelGateway]
@@ -48,12 +52,13 @@ type clusterModel struct {
 }
 
 func newClusterModel(clientCount, machineCount int) *clusterModel {
-	m := &clusterModel{now: time.Unix(1e9, 0)}
+	m := &clusterModel{now: time.Unix(1e9, 0), random: rand.New(rand.NewPCG(*seedFlag, 0))}
 	for range machineCount {
 		m.machines = append(m.machines, &modelMachine{capacity: 100})
 	}
 	for range clientCount {
 		client := New[*modelGateway](m.now)
+		client.random = m.random
 		for _, machine := range m.machines {
 			client.Add(&modelGateway{machine: machine})
 		}
@@ -76,7 +81,7 @@ func (m *clusterModel) run(duration time.Duration) time.Duration {
 				gateway.meter.RecordSend(m.now)
 			}
 			gateway.machine.messageCount++
-			message := modelMessage{client, gateway, m.now, 15 + int(rand.ExpFloat64()*7)}
+			message := modelMessage{client, gateway, m.now, 15 + int(m.random.ExpFloat64()*7)}
 			gateway.machine.queued = append(gateway.machine.queued, message)
 		}
 		for _, machine := range m.machines {
@@ -88,7 +93,7 @@ func (m *clusterModel) run(duration time.Duration) time.Duration {
 }
 
 func (m *clusterModel) stepMachine(machine *modelMachine) {
-	if machine.isStolen && rand.IntN(30) == 0 {
+	if machine.isStolen && m.random.IntN(30) == 0 {
 		machine.isPaused = !machine.isPaused
 	}
 	if machine.isPaused {

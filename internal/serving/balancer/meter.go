@@ -59,7 +59,9 @@ func (m *Meter) IsPaused() bool { return m.getShare() == 0 }
 func (m *Meter) getShare() float64 { return 1 - math.Float64frombits(m.lostShare.Load()) }
 
 // drawCandidacy returns true with the probability of the gateway's share.
-func (m *Meter) drawCandidacy() bool { return m.lostShare.Load() == 0 || rand.Float64() < m.getShare() }
+func (m *Meter) drawCandidacy(random *rand.Rand) bool {
+	return m.lostShare.Load() == 0 || random.Float64() < m.getShare()
+}
 
 // takeSamples starts the next interval.
 func (m *Meter) takeSamples(now time.Time) (orders, calls Sample) {
