@@ -259,16 +259,21 @@ func TestSaleDetectsWrongAnswers(t *testing.T) {
 	}
 }
 
+// disableFailover leaves one address. With a second, a stall of 1 s would cancel the stream, and send its orders again.
+func disableFailover(config *Config) { config.Connection.Addresses = config.Connection.Addresses[:1] }
+
 func TestStockReservedIsCountedApart(t *testing.T) {
 	t.Parallel()
-	report := runWorkload(t, newTestConfig(t, "stock: 10", func(response proto.Message) error {
+	config := newTestConfig(t, "stock: 10", func(response proto.Message) error {
 		editResults(func(result *jorvikv1.PlaceOrderResult) {
 			if result.Outcome.CommitTs == 0 {
 				result.Outcome.RejectReason = jorvikv1.RejectReason_REJECT_REASON_STOCK_RESERVED
 			}
 		})(response)
 		return nil
-	}))
+	})
+	disableFailover(&config)
+	report := runWorkload(t, config)
 	assert.Empty(t, report.Violations)
 	assert.Equal(t, Counts{Scheduled: 1000, Committed: 100, StockReserved: 900}, report.Summary.Counts)
 	expectedIdeal := &IdealSales{Committed: 100, SoldOutItems: 10, IdealUnits: 100, ActualUnits: 100, Share: 1}
@@ -300,6 +305,7 @@ func TestStockRejectionNeedsSendsThatCanTakeTheStock(t *testing.T) {
 				})
 				config.Spec.Items, config.Spec.Stock, config.Spec.Coupons, config.SenderCount = 1, new(int64(1000)), 1000/workerCount-1, 1
 				config.Spec.DuplicateFraction = test.duplicateFraction
+				disableFailover(&config)
 				report := runMerged(t, config, workerCount)
 				if test.isWrong {
 					assert.Contains(t, strings.Join(report.Violations, "\n"), "but only 1000 of its 1000 units were ordered")

@@ -23,7 +23,9 @@ func addStorms(t *testing.T, config Config, storms ...string) Config {
 }
 
 func TestStormsAreReportedSeparately(t *testing.T) {
-	report := runWorkload(t, addStorms(t, newTestConfig(t, "", nil),
+	config := newTestConfig(t, "", nil)
+	disableFailover(&config)
+	report := runWorkload(t, addStorms(t, config,
 		"rate: 400, distinct_orders: 3, copies: 4, cancel_rate: 20",
 		"rate: 400, accounts: 5, stock: 6, per_shopper_limit: 1",
 		"rate: 400, coupons: 1, balance: 0, start_seconds: 0.25, seconds: 0.1",
