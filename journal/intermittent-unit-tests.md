@@ -73,3 +73,18 @@ Each run now ends once the saved cursor has reached the capture, with the same a
 It failed in 2 of 3,100 runs, on any machine: a client used six gateways in 500 ms, against a limit of five. The model's latencies and the balancer's choices came from
 the global random source, and a run of long latencies may replace an active gateway, as designed. The balancer now has a source of its own, which is the global one in production.
 The five tests of that model share a seeded source with it, and keep their assertions. They pass with `-seed` 1 to 300.
+
+## Other failures in repeated runs
+
+The real-time packages ran up to 14 at a time on four cores, beside a load of 200 on the machine.
+
+| Test | Cause | Change | Failed runs before, after |
+|---|---|---|---|
+| `TestStockRejectionNeedsSendsThatCanTakeTheStock` | After a stall of 1 s, `bench` cancels a stream and sends its orders to the second address. A second send explains `STOCK_RESERVED`, so the check was right to accept it. | One address, also in the two other tests that count no second send | 4 of 400 cases, 0 of 400 |
+| Two tests of `gateway` that create 5,000 long coupons, one under `-race` | Rows that have queued for 2 s are refused once their shard is silent for 450 ms. The call then ends with `UNAVAILABLE` and "repeat the call", as documented. The fixture repeated a call only if all rows were refused. | It also repeats this one. Any other `UNAVAILABLE` still fails the test. | 2 of about 25 runs of the package |
+
+Left as they are, because they need more starvation than CI has:
+
+- `TestOrdersAndCallsLeaveAPausedGateway` exceeds its 10% if the whole process stalls for 0.7 s just as the gateway pauses.
+- One call of `TestLargestRequestsWorkOnTheSmallestBudget` had an unknown outcome, with about 100 clusters on four cores.
+- `test/fault` with `-race` times out at the lowest priority on a saturated machine.

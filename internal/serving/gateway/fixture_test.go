@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -18,6 +19,7 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/base/runbook"
+	"github.com/jorvik-market/jorvik/internal/kv/txn"
 	"github.com/jorvik-market/jorvik/internal/network/security"
 	"github.com/jorvik-market/jorvik/internal/orders/order"
 	"github.com/jorvik-market/jorvik/internal/serving/gateway/budget"
@@ -90,12 +92,18 @@ func (f *fixture) getUsage() budget.Usage { return f.gateway.budget.Memory.GetUs
 // withoutRetries lets a call end with the refusal that repeatWhileBusy retries.
 type withoutRetries struct{ grpc.EmptyCallOption }
 
-// repeatWhileBusy retries only order.ErrOverloaded, which a machine without spare cores can cause in a
+// isOverloadRefusal reports whether an overload has refused a call, or the rest of its rows.
+func isOverloadRefusal(err error) bool {
+	return errors.Is(err, order.ErrOverloaded) ||
+		status.Code(err) == codes.Unavailable && strings.Contains(err.Error(), "repeat the call: "+txn.ErrOverloaded.Error())
+}
+
+// repeatWhileBusy retries only a refusal for overload, which a machine without spare cores can cause in a
 // healthy cluster. Every other error reaches the test, including an unknown outcome.
 func repeatWhileBusy(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
 	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(100 * time.Millisecond) {
 		err := invoke(ctx, method, request, response, connection, options...)
-		if !errors.Is(err, order.ErrOverloaded) || slices.Contains(options, grpc.CallOption(withoutRetries{})) || time.Now().After(deadline) {
+		if !isOverloadRefusal(err) || slices.Contains(options, grpc.CallOption(withoutRetries{})) || time.Now().After(deadline) {
 			return err
 		}
 	}
