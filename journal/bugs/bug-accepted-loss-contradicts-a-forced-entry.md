@@ -10,8 +10,12 @@ No acknowledged commit is lost. A second command that also names B, with a third
 A forced entry commits a log without one, and does not compare learners. B had committed A's entries of term 1 at the index of D's entry, so it took D's new membership for
 [another history](../../internal/replication/README.md#two-histories-s28), kept its files, and created no replica. The first guess, that B refused because it had heard of the forced membership, was wrong: its own commit index decides.
 
-**Fix.** In a plan that loses commits, a log that has the newest commit of the intact members is newer than any that lacks it (`compareLogs`). Those members' histories are consistent, or no plan exists,
-so the member with that commit always qualifies. The forced history therefore continues that of every intact member, and none can refuse it.
+**The kind.** The forced history contradicts the commits of an intact replica, whose server is then the spare. It has a second form, which also loses orders without need:
+the only remaining member lags but has heard of a removal, and the removed replica has more commits. The plan never compared a removed replica with a member that has a store.
+It continued from the lagging member, and the shard got no leader. R5 does not cover that form, because no member has every commit, so the model did not look for it.
+
+**Fix.** A plan that loses commits keeps the newest commit of any intact store on a server that is not named (`log_order.go`). A log with that commit is newer than any without it,
+and removed replicas take part if no member's store has it. The intact stores' histories are consistent, or no plan exists, so the forced history continues each of them.
 
 | Option | Result |
 |---|---|
@@ -20,6 +24,20 @@ so the member with that commit always qualifies. The forced history therefore co
 | Use the new order in every plan | Not built. It would let a survivor write an unreplicated forced entry again in more states, without an operator. No such wait is known within R1. |
 | **Use it only in a plan that loses commits** | Built. No plan without `--accept-loss` changes. |
 
-**Tests.** `TestAcceptedLossKeepsTheCommitOfAnIntactMember` in `internal/replication/replica` fails without the fix: the command ends with a shard that has no leader.
-In `test/recoverymodel`, `TestAcceptedLossIgnoresALogThatAForcedEntrySuperseded` replaces the known-bug test, on the same 26 steps, and the weakening `compares_only_last_entries` violates R5.
-R4 is stricter in every case of the model: an accepted loss must keep each intact member's commit.
+**Errors of the first fix** (d55709a1), with which all 130 long cases passed:
+
+- It covered members only. Reading the rules for the refusal's other triggers found the second form, and simulated servers confirmed it.
+- `findSurvivingRange` predicts the survivor of another shard's plan, and kept the former order. With a superseded log in a child, no plan would have created that child's lost descendant again.
+- Its new check in the model could not fail. It was part of R4, but the model accepts a loss only inside the reachability schedule, which discards R4.
+
+**Model.** The new property *accepted loss* runs the command for every set of two or more remaining servers, and requires the forced log to have the commits of their intact replicas.
+On the first fix it failed in 9 walks within 25,000 states each. In five walks with unlimited faults it also failed on the final rule, because two recoveries had committed different entries
+and a declared server had returned. No log has both, so the property excludes states whose intact replicas contradict each other. They are limit 1 of the fault model.
+
+**Tests.** Each fails without its part of the fix.
+
+| Package | Test |
+|---|---|
+| `internal/replication/replica` | `TestAcceptedLossKeepsTheCommitOfAnIntactMember`, `TestAcceptedLossKeepsTheCommitOfARemovedReplica` |
+| `internal/replication/recovery` | `TestAcceptedLossPrefersARemovedReplicaOnlyForItsCommits`, and a new case of `TestAcceptedLossCreatesALostDescendantOnceFromItsNearestAncestor` |
+| `test/recoverymodel` | `TestAcceptedLossIgnoresALogThatAForcedEntrySuperseded`, which replaces the known-bug test on the same 26 steps. The weakenings `compares_only_last_entries` and `ignores_commit_of_removed`. |

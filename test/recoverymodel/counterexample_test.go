@@ -78,6 +78,7 @@ var weakenedCases = []weakenedCase{
 	{"ignores_unsplit_ranges", ignoresUnsplitRanges, threeSplitWalks, propertyAutomatic},
 	{"forgets_planned_removal", forgetsPlannedRemoval, fiveVoterWalks.addColdStarts(), propertyOneHistory},
 	{"compares_only_last_entries", comparesOnlyLastEntries, moveWalks.addColdStarts(), propertyR5},
+	{"ignores_commit_of_removed", ignoresCommitOfRemoved, fourServers, propertyAcceptedLoss},
 
 	{"ignores_damaged_log", ignoresDamagedLog, damagedAndOld.limitTerm(3), propertyR1},
 	{"never_copies_damaged_log", neverCopiesDamagedLog, damagedStore, propertyAutomatic},

@@ -46,16 +46,18 @@ const (
 	propertyNoCopiedEntry
 	// propertyRecordedCommit is propertyR1 for the commits that the metadata group has recorded, with any number of faulty disks.
 	propertyRecordedCommit
+	// propertyAcceptedLoss: whichever servers remain, a plan that loses commits keeps those of their intact replicas, removed ones included.
+	propertyAcceptedLoss
 
 	safety = propertyLogMatching | propertyNoPanic | propertyR1 | propertyRedundancy | propertyR2 | propertyR3 | propertyR4 | propertyOneHistory
 	// damageSafety omits the properties that need two intact copies of every entry.
 	damageSafety = propertyNoPanic | propertyR1 | propertyR2 | propertyR3 | propertyR4
-	reachability = propertyR5 | propertyAutomatic | propertyTarget
+	reachability = propertyR5 | propertyAutomatic | propertyTarget | propertyAcceptedLoss
 )
 
 func (p property) String() string {
 	var names []string
-	for bit, name := range []string{"log matching", "no panic", "R1", "redundancy", "R2", "R3", "R4", "R5", "automatic", "target", "one history", "prefix", "skipped split", "no copied entry", "recorded commit"} {
+	for bit, name := range []string{"log matching", "no panic", "R1", "redundancy", "R2", "R3", "R4", "R5", "automatic", "target", "one history", "prefix", "skipped split", "no copied entry", "recorded commit", "accepted loss"} {
 		if p&(1<<bit) != 0 {
 			names = append(names, name)
 		}
@@ -124,9 +126,7 @@ func (m *model) checkPlan(r *run, plan recovery.Plan, source int) {
 		// Unlike a server's random tokens, the model's repeat after a restart.
 		isStillStopped := g.replicas[i].token == r.views[i].replica.token && m.servers[i].restartCount == r.views[i].restartCount
 		isReportMissing := isStillStopped && !m.hasEntry(kept, g.replicas[i].reportedCommit)
-		// Even an accepted loss keeps the commits of an intact member.
-		mayLoseCommit := r.acceptsLoss && member.Report.Condition != recovery.ConditionIntact
-		if !r.acceptsLoss && isReportMissing || !mayLoseCommit && !m.hasEntry(kept, r.views[i].replica.commit) {
+		if !r.acceptsLoss && (isReportMissing || !m.hasEntry(kept, r.views[i].replica.commit)) {
 			m.violated |= propertyR4
 		}
 	}

@@ -44,10 +44,33 @@ func (m *model) findUnreachable() (violated property) {
 		check(propertyR5, func() bool {
 			return running.count() < 2 || !m.hasCompleteMembers(running) || m.commitAll(running, m.recoverByCommand)
 		})
+		for _, g := range m.getGroups() {
+			check(propertyAcceptedLoss, func() bool { return running.count() < 2 || m.keepsIntactCommits(g, running) })
+		}
 	}
 	m.truncateEntries(entryCount)
 	m.maxStopCount = maxStopCount
 	return violated
+}
+
+// keepsIntactCommits is propertyAcceptedLoss for a command that names every server outside running.
+// A replica whose commit the forced log lacks would refuse the new membership (S28).
+func (m *model) keepsIntactCommits(g *group, running serverSet) bool {
+	var newest entryID
+	for i := range running.all() {
+		switch replica := &g.replicas[i]; {
+		case !replica.isIntact() || replica.disk.isRetired || m.hasEntry(newest, replica.commit):
+		case m.hasEntry(replica.commit, newest):
+			newest = replica.commit
+		default:
+			// No log has both commits. That takes more faulty disks than R1 allows.
+			return true
+		}
+	}
+	r := m.newRun(g, running, true, m.getServers()&^running)
+	r.acceptsLoss = true
+	plan, err := m.planRun(&r, true)
+	return err != nil || !plan.LosesCommits || m.executeRun(&r) != nil || m.hasEntry(r.force.entry, newest)
 }
 
 // findNewestKnown returns the newest membership of g that a running server has heard of.

@@ -75,6 +75,7 @@ const (
 	ignoresUnsplitRanges
 	forgetsPlannedRemoval
 	comparesOnlyLastEntries
+	ignoresCommitOfRemoved
 
 	// R6.
 	ignoresDamagedLog
@@ -221,6 +222,9 @@ func (w weakening) filterSurvey(survey *recovery.Survey) {
 			server.HeldRanges = slices.DeleteFunc(server.HeldRanges, func(held recovery.HeldRange) bool { return held.Range == splitRanges[childGroup] })
 		}
 		for j := range server.Replicas {
+			if report := &server.Replicas[j]; w == ignoresCommitOfRemoved && survey.FindMembership(report.Membership.ID).HasRemoved(report.ID) {
+				report.Commit = recovery.EntryID{}
+			}
 			w.filterReport(&server.Replicas[j])
 			w.filterMembers(&server.Replicas[j].Membership, survey)
 		}

@@ -93,7 +93,7 @@ func (g *group) divideRange(keys keyspace.Range) (retained keyspace.Range, lost 
 // findSurvivingRange returns the committed range of the store from which shard would continue after a loss, or zero if it has none.
 func (g *group) findSurvivingRange(shard keyspace.ShardID) keyspace.Range {
 	other := newGroup(shard, g.survey, g.authority, false)
-	survivor, _, isFound := other.chooseSurvivor(slices.Concat(other.members, other.listFallbackReplicas(), other.listRetainedLogs()))
+	survivor, _, isFound := other.chooseSurvivorWithLoss(slices.Concat(other.members, other.listFallbackReplicas(), other.listRetainedLogs()))
 	if !isFound {
 		// The authority of that shard's plan may name fewer servers (Run.NamedRunning).
 		survivor, _, _ = other.chooseSurvivor(other.namedMembers)

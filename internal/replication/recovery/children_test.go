@@ -22,6 +22,11 @@ func TestAcceptedLossCreatesALostDescendantOnceFromItsNearestAncestor(t *testing
 			newer.CommittedRange.End, newer.Membership.Range.End = grandchildRange.Start, grandchildRange.Start
 			newer.Membership.Epoch, newer.Membership.Entry, newer.Commit = 3, newer.Log.GetLast(), newer.Log.GetLast()
 		}, parentID},
+		"superseded log from before its split": {grandchildRange, func(older, newer *ReplicaReport) {
+			older.Log.TermEnds = []EntryID{{Index: 6, Term: 2}}
+			newer.CommittedRange.End, newer.Membership.Range.End = grandchildRange.Start, grandchildRange.Start
+			newer.Membership.Epoch, newer.Membership.Entry, newer.Commit = 3, newer.Log.GetLast(), newer.Log.GetLast()
+		}, parentID},
 		"damaged child": {grandchildRange, func(older, newer *ReplicaReport) {
 			older.Condition, newer.Condition = ConditionDamaged, ConditionDamaged
 		}, parentID},

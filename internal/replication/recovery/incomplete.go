@@ -41,7 +41,7 @@ func (g *group) listPrefixes() (prefixes []Member) {
 
 // listFallbackReplicas returns the replicas that take part only in a plan that loses commits.
 func (g *group) listFallbackReplicas() []Member {
-	return slices.Concat(g.listPrefixes(), g.listRemovedCandidates())
+	return slices.Concat(g.listPrefixes(), g.listRemovedCandidates(g.findNewestIntactCommit()))
 }
 
 // admitFallbackReplicas makes them members of such a plan. The incomplete ones remain missing voters.

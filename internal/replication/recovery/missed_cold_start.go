@@ -145,7 +145,7 @@ func (s *Survey) listSilentVoters(shard keyspace.ShardID, descriptors []keyspace
 // checkColdStarts keeps every recovery, an operator's too, from superseding the intact voters with a copy that has run.
 func (g *group) checkColdStarts() error {
 	missed, isFound := g.survey.findMissedColdStart(g.shard, g.authority)
-	// An accepted loss compares the logs of the members only.
+	// An accepted loss may not compare the log of a removed replica.
 	isSkipped := func(replica keyspace.Replica) bool { return g.known.HasRemoved(replica.ID) }
 	switch {
 	case isFound && len(missed.sources) > 0:

@@ -93,8 +93,7 @@ func (g *group) plan() (Plan, error) {
 			return Plan{}, err
 		}
 		// No other replica is kept then, so the newest log of any member loses least.
-		g.requiredCommit = g.findNewestIntactCommit()
-		survivor, source, isFound = g.chooseSurvivor(slices.Concat(candidates, g.members, g.listRetainedLogs()))
+		survivor, source, isFound = g.chooseSurvivorWithLoss(slices.Concat(candidates, g.members, g.listRetainedLogs()))
 	}
 	if !isFound {
 		return g.planWithoutSurvivor()
@@ -193,7 +192,7 @@ func (g *group) checkSurvey() error {
 		if err := g.checkHistories(); err != nil {
 			return err
 		}
-		if len(g.listRemovedCandidates()) > 0 {
+		if len(g.listRemovedCandidates(EntryID{})) > 0 {
 			return fmt.Errorf("%w: the voters at %v are lost, and only replicas that they have replaced remain", ErrCommitsMissing, keyspace.ListAddresses(g.missing))
 		}
 		return g.explainIncompleteLogs(fmt.Errorf("%w: those at %v", ErrNeedsOperator, keyspace.ListAddresses(g.missing)))
@@ -315,7 +314,7 @@ func (g *group) isComplete(survivor, source Member, candidates []Member) bool {
 	log, newest := source.Report.Log, g.survey.findNewestDescriptor(g.known.ID)
 	logged, _ := g.findCopiedDescriptor(survivor, source)
 	lacksCommit := func(m Member) bool {
-		return !source.hasCommit(m.Report.Commit) || !log.Contains(m.Report.MissingCommit)
+		return !source.Report.hasCommit(m.Report.Commit) || !log.Contains(m.Report.MissingCommit)
 	}
 	isNewer := func(m Member) bool { return CompareEntries(m.getLastEntry(), log.GetLast()) > 0 }
 	return log.Contains(g.known.Entry) && logged.Epoch >= newest.Epoch && logged.Range.End <= newest.Range.End && !g.survey.hasChild(logged.Range) &&

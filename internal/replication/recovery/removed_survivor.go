@@ -55,11 +55,11 @@ func (g *group) listRemovedReplicas() (removed []Member) {
 }
 
 // listRemovedCandidates returns the removed replicas that the operator has not named. It returns nil unless one of them
-// has a store and no member has, as when a replaced disk returns beside damaged voters.
-func (g *group) listRemovedCandidates() []Member {
+// has a store, and no member has one with commit, which may be zero. A replaced disk may return beside damaged or lagging voters.
+func (g *group) listRemovedCandidates(commit EntryID) []Member {
 	hasStore := func(replica keyspace.Replica) bool {
 		_, report := g.findReport(replica)
-		return report != nil && (report.canSurvive() || report.getPrefix().canSurvive())
+		return report != nil && (report.canSurvive() || report.getPrefix().canSurvive()) && report.hasCommit(commit)
 	}
 	removed := slices.DeleteFunc(g.listRemovedReplicas(), func(m Member) bool { return g.isNamed(m.Replica) })
 	if slices.ContainsFunc(g.known.Replicas, hasStore) || !slices.ContainsFunc(removed, Member.canSurvive) {
@@ -105,7 +105,7 @@ func (g *group) chooseRemovedSurvivor(candidates []Member) (survivor, source Mem
 	if g.shard == keyspace.MetaShardID {
 		return survivor, source, false
 	}
-	stores := slices.DeleteFunc(g.listRemovedCandidates(), func(m Member) bool { return !m.canSurvive() })
+	stores := slices.DeleteFunc(g.listRemovedCandidates(EntryID{}), func(m Member) bool { return !m.canSurvive() })
 	survivor, source, isFound = g.chooseSurvivor(slices.Concat(candidates, stores))
 	return survivor, source, isFound && !g.known.HasRemoved(source.ID)
 }

@@ -102,3 +102,33 @@ func TestExcludedReplicaCountsAsAStoreOfItsOwnRange(t *testing.T) {
 	require.Equal(t, wholeRange, keys)
 	require.True(t, survey.mayHaveStore(dataShardID))
 }
+
+// A has been removed at index 9. B has a store and has heard of the later membership of epoch 4, and C is declared lost.
+func TestAcceptedLossPrefersARemovedReplicaOnlyForItsCommits(t *testing.T) {
+	const laterTerm = 2 + keyspace.UnseenTermCount
+	removedCommit := EntryID{Index: 8, Term: 1}
+	for name, test := range map[string]struct {
+		memberLog, history []EntryID
+		expected           keyspace.Replica
+	}{
+		"the member lacks them": {nil, []EntryID{{Index: 12, Term: 1}}, replicaA},
+		"the member has them":   {[]EntryID{removedCommit}, []EntryID{{Index: 12, Term: 1}}, replicaB},
+		"a loss has given them up": {
+			[]EntryID{{Index: 12, Term: laterTerm}}, []EntryID{{Index: 12, Term: laterTerm}}, replicaB,
+		},
+	} {
+		own, current := newState(dataShardID, replicaA, replicaB, replicaC), newState(dataShardID, replicaB, replicaC)
+		own.Commit, own.Log.TermEnds = removedCommit, []EntryID{removedCommit}
+		current.Membership.Epoch, current.Membership.Entry = 3, EntryID{Index: 9, Term: 1}
+		removed := newServerReport(replicaA, ConditionLost, State{Membership: current.Membership})
+		removed.Replicas[0].Excluded = &own
+		current.Membership.Epoch, current.Membership.Entry, current.Log.TermEnds = 4, test.history[0], test.memberLog
+		member := newServerReport(replicaB, ConditionRepaired, current)
+		member.Replicas[0].History = History{Log: Log{Start: current.Log.Start, TermEnds: test.history}}
+
+		survey := &Survey{Directory: &Directory{}, Servers: []ServerReport{removed, member}}
+		plan, err := NewPlan(dataShardID, survey, Authority{IsOperator: true, AcceptsLoss: true, Named: []keyspace.NodeID{replicaC.NodeID}})
+		require.NoError(t, err, name)
+		require.Equal(t, test.expected, plan.Survivor.Replica, name)
+	}
+}

@@ -55,3 +55,44 @@ func TestAcceptedLossKeepsTheCommitOfAnIntactMember(t *testing.T) {
 	c.waitForConvergence()
 	require.True(t, c.waitForLeader(0).node.host.replicas[firstShard].getHistory().Contains(expected))
 }
+
+// The only remaining member has heard of a removal, but lacks commits that the removed replica has.
+func TestAcceptedLossKeepsTheCommitOfARemovedReplica(t *testing.T) {
+	for name, isExcluded := range map[string]bool{"it has not heard of its removal": false, "it has heard of its removal": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, clusterOptions{voterCount: 5})
+			leader, lagging, removed := c.nodes[0], c.nodes[1], c.nodes[2]
+			lost := []*testNode{leader, c.nodes[3], c.nodes[4]}
+			c.blockRaft(lagging)
+			c.writeMany(positionCount)
+			c.RunFor(200 * time.Millisecond)
+			expected := removed.host.replicas[firstShard].getHistory().GetLast()
+			c.partition(removed)
+			c.changeMember(reconfig.Remove, removed)
+			c.RunFor(200 * time.Millisecond)
+			lagging.Kill()
+			lagging.start()
+			c.waitUntil("the membership on the lagging voter", func() bool { return len(lagging.host.replicas[firstShard].membership.Replicas) == 4 })
+			require.False(t, lagging.getLog().HasEntry(expected))
+
+			for _, n := range lost[:2] {
+				n.Kill()
+			}
+			if c.RunFor(2 * time.Second); isExcluded {
+				c.Heal()
+				c.waitUntil("the exclusion", removed.host.replicas[firstShard].isExcluded)
+			}
+			lost[2].Kill()
+			c.RunFor(time.Second)
+			c.Heal()
+			c.Intercept(nil)
+			c.RunFor(time.Second)
+			require.Equal(t, isExcluded, removed.host.replicas[firstShard].isExcluded())
+			c.declareWithAcceptedLoss(lost...)
+			// A write fails the test if an earlier one is lost.
+			c.writeMany(positionCount)
+			c.waitForConvergence()
+			require.True(t, c.waitForLeader(0).node.host.replicas[firstShard].getHistory().Contains(expected))
+		})
+	}
+}
