@@ -74,3 +74,8 @@ What remains is not traced. Even 5,000 orders/s take 22 cores, so a busy server'
 On the idle machine, [the two builds are alike at 10,000/s](../docs/scale.md#1000-processes-on-one-machine) in two runs of three. One more run beside 12 busy cores refused 70%.
 In that run and at 30,000/s, a sampled server sent about 3,000 requests to the metadata group and 550 to the oracle, against under 100 and none in the good runs.
 So once servers begin to recover locks or ask for timestamps, their searches for a late oracle probably keep it late. The dropped change above should be tried again on this build.
+
+### The cause of the regression
+
+200 processes on six cores show the regression too, but other work on the machine makes two runs of one build differ more than two builds do.
+The question for an idle machine: which of the flush interval, the servers' timers and their searches for the oracle makes 1,000 processes collapse?
