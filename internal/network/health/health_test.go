@@ -3,6 +3,7 @@ package health
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -27,6 +28,7 @@ type observation struct {
 	cpuStates map[keyspace.Address]CPUState
 	// firstDiskDelay is what the first server replies of its disk.
 	firstDiskDelay time.Duration
+	isUnreported   bool
 	actions        Actions
 }
 
@@ -42,7 +44,7 @@ func newObservation(serverCount int) *observation {
 func (o *observation) run(duration time.Duration, getDelay func(Probe) time.Duration) {
 	for end := o.now + duration; o.now < end; o.now += TickInterval {
 		for _, server := range o.servers {
-			o.Watch(o.now, server, true)
+			o.Watch(o.now, server, !o.isUnreported)
 		}
 		actions := o.Tick(o.now)
 		o.actions = Actions{actions.Probes, append(o.actions.Resets, actions.Resets...), append(o.actions.Reroutes, actions.Reroutes...)}
@@ -327,4 +329,23 @@ func TestRoundTripFollowsTheNetworkAndNotTheServersLoad(t *testing.T) {
 		o.cpuStates[server] = CPUState{IsBusy: true}
 	}
 	requireRoundTrip(usualDelay, delayAll)
+}
+
+func TestServerThatCallsManySilentServersSendsFewProbesAndFindsEveryRelay(t *testing.T) {
+	o := newObservation(90)
+	o.Observer, o.isUnreported = NewObserver(false, 0), true
+	silentServers := o.servers[:30]
+	for range 30 * time.Second / TickInterval {
+		o.run(TickInterval, func(probe Probe) time.Duration {
+			if probe.Relay == "" && slices.Contains(silentServers, probe.To) {
+				return noReply
+			}
+			return usualDelay
+		})
+		require.LessOrEqual(t, len(o.actions.Probes), 2*maxUnreportedPerTick)
+	}
+	require.Len(t, o.ListSuspects(), len(silentServers))
+	for _, suspect := range o.ListSuspects() {
+		require.NotEmpty(t, suspect.Relay, suspect.Address)
+	}
 }

@@ -21,6 +21,9 @@ const (
 	// A gateway sends maxProbesPerTick probes a tick, besides those to doubtful servers.
 	maxProbesPerTick = 25
 	serverProbeTicks = 2
+	// maxUnreportedPerTick is how many of the links that only need a relay are probed in one tick. A congestion
+	// makes every server watch many such links, and probing them all would prolong it.
+	maxUnreportedPerTick = 3
 	// minBroadcastTicks spaces the rounds that bring a changed report to all servers at once.
 	minBroadcastTicks = 5
 
@@ -76,6 +79,8 @@ type Observer struct {
 	// suspicions is immutable, and hasNewSuspicions is set until all servers have been sent it.
 	suspicions       []Suspicion
 	hasNewSuspicions bool
+	// hasTurns reports that some unreported links wait for a later tick.
+	hasTurns bool
 	// relayCount rotates the choice of relays.
 	relayCount uint64
 }
@@ -91,10 +96,15 @@ type link struct {
 	// suspectTick is the tick at which the suspicion began, or zero.
 	suspectTick int
 	relayRoute  relayRoute
+	// hasTurn allows probes in the current tick. turnTick is the last tick that allowed them while the link was unreported.
+	hasTurn  bool
+	turnTick int
 	// reconnectingUntil keeps a restarted server out of Report.Timely. The first observer to reach
 	// it would otherwise make the others' links, which are about to work, look broken.
 	reconnectingUntil time.Duration
 }
+
+func (l *link) isReported(now time.Duration) bool { return now < l.reportedUntil }
 
 func (l *link) isSuspect() bool { return l.suspectTick != 0 }
 
@@ -153,13 +163,16 @@ func (o *Observer) RecordReply(now time.Duration, probe Probe, reply Reply) {
 func (o *Observer) Tick(now time.Duration) (actions Actions) {
 	o.tickCount++
 	o.links = slices.DeleteFunc(o.links, func(l *link) bool { return now-l.watchedAt > watchDuration })
+	o.assignTurns(now)
 	// If no server answers, the fault may as well be this process's.
 	if baseline, hasBaseline := o.computeBaseline(now); hasBaseline {
 		for _, l := range o.links {
 			l.updateScore(now, o.tickCount, 2*baseline+lateMargin)
 		}
 		for _, l := range o.links {
-			o.updateRelayRoute(now, l, baseline, &actions)
+			if l.hasTurn || !l.isSuspect() {
+				o.updateRelayRoute(now, l, baseline, &actions)
+			}
 		}
 	}
 	if suspicions := o.listSuspicions(now); !slices.Equal(suspicions, o.suspicions) {
@@ -170,7 +183,8 @@ func (o *Observer) Tick(now time.Duration) (actions Actions) {
 		o.hasNewSuspicions, o.broadcastTick = false, o.tickCount
 	}
 	for i, l := range o.links {
-		if isBroadcast || (o.tickCount+i)%o.getProbeTicks() == 0 || o.isGateway && (l.isDoubtful || l.score > 0) {
+		isDue := isBroadcast || (o.tickCount+i)%o.getProbeTicks() == 0 || o.isGateway && (l.isDoubtful || l.score > 0)
+		if l.hasTurn && (isDue || o.hasTurns && !l.isReported(now)) {
 			l.direct.recordProbe(now)
 			actions.Probes = append(actions.Probes, Probe{To: l.address})
 		}
@@ -179,6 +193,21 @@ func (o *Observer) Tick(now time.Duration) (actions Actions) {
 		}
 	}
 	return actions
+}
+
+// assignTurns gives this tick to every reported link, and to at most maxUnreportedPerTick others, in rotation.
+func (o *Observer) assignTurns(now time.Duration) {
+	var unreported []*link
+	for _, l := range o.links {
+		if l.hasTurn = l.isReported(now); !l.hasTurn {
+			unreported = append(unreported, l)
+		}
+	}
+	o.hasTurns = len(unreported) > maxUnreportedPerTick
+	slices.SortStableFunc(unreported, func(a, b *link) int { return cmp.Compare(a.turnTick, b.turnTick) })
+	for _, l := range unreported[:min(len(unreported), maxUnreportedPerTick)] {
+		l.hasTurn, l.turnTick = true, o.tickCount
+	}
 }
 
 func (o *Observer) getProbeTicks() int {
@@ -239,7 +268,7 @@ func (l *link) updateScore(now time.Duration, tick int, limit time.Duration) {
 func (o *Observer) listSuspicions(now time.Duration) (suspicions []Suspicion) {
 	var suspects []*link
 	for _, l := range o.links {
-		if l.isSuspect() && now <= l.reportedUntil {
+		if l.isSuspect() && l.isReported(now) {
 			suspects = append(suspects, l)
 		}
 	}
