@@ -56,7 +56,7 @@ type ClientConfig struct {
 	Runtime loop.Runtime
 	Network transport.Network
 	Locator Locator
-	// IsServer makes the client share the servers' smaller budget of requests.
+	// IsServer makes the client share the servers' smaller budget of requests, and back off while the oracle is silent.
 	IsServer bool
 }
 
@@ -78,6 +78,8 @@ type Client struct {
 	isSendScheduled                bool
 	// lastReplyAt is the time of the last reply, and answeredOpenedAt the latest openedAt of an answered request.
 	lastReplyAt, answeredOpenedAt time.Duration
+	// nextRetryAt is the earliest time at which a server searches and resends again.
+	nextRetryAt time.Duration
 	// isLeaderNew is set from a change of the leader until the next reply. A leader drops requests until it has started its oracle.
 	isLeaderNew bool
 }
@@ -258,7 +260,11 @@ func (c *Client) checkProgress() {
 		}
 		return isExpired
 	})
-	isStalled := c.isStalledLocked(now)
+	isStalled := c.isStalledLocked(now) && now >= c.nextRetryAt
+	// A cluster has many servers, whose searches and resends would keep a late oracle late.
+	if isStalled && c.config.IsServer {
+		c.nextRetryAt = now + getResendDelay(now-c.inFlight[0].openedAt)
+	}
 	c.isTimerRunning = len(c.inFlight)+len(c.waiting) > 0
 	if c.isTimerRunning {
 		c.loop.After(checkInterval, c.checkProgress)
@@ -286,16 +292,21 @@ func (c *Client) isStalledLocked(now time.Duration) bool {
 
 func (c *Client) handleLeaderChange() {
 	c.mutex.Lock()
-	c.isLeaderNew = len(c.inFlight) > 0
+	c.isLeaderNew, c.nextRetryAt = len(c.inFlight) > 0, 0
 	c.mutex.Unlock()
 	c.resend(func(int, *openRequest, time.Duration) bool { return true })
+}
+
+// getResendDelay backs off with the age of a request.
+func getResendDelay(age time.Duration) time.Duration {
+	return min(max(resendDelay, age/2), maxResendDelay)
 }
 
 // isOverdue backs off for all requests but the oldest, so that a stalled oracle's load does not multiply.
 func isOverdue(index int, open *openRequest, now time.Duration) bool {
 	delay := resendDelay
 	if index > 0 {
-		delay = min(max(delay, (now-open.openedAt)/2), maxResendDelay)
+		delay = getResendDelay(now - open.openedAt)
 	}
 	return now-open.sentAt >= delay
 }

@@ -157,3 +157,17 @@ func TestLostRequestIsResentWhileLaterOnesAreAnswered(t *testing.T) {
 	}
 	require.True(t, isAnswered)
 }
+
+func TestServerBacksOffWhileTheOracleIsSilent(t *testing.T) {
+	f := newFixture(t, 1, simenv.NetworkConditions{})
+	f.client = f.addClients(1, true)[0]
+	f.getTimestamp()
+	requestCount := f.countRequests()
+	f.hasQuorum, f.searchCount = false, 0
+	f.startCall(1, func(keyspace.Timestamp) {})
+	f.RunFor(2 * time.Second)
+	require.InDelta(t, 10, *requestCount, 2)
+	require.InDelta(t, 10, f.searchCount, 2)
+	f.hasQuorum = true
+	require.True(t, f.RunUntil(func() bool { return f.openCount == 0 }, maxResendDelay+2*checkInterval))
+}

@@ -41,8 +41,8 @@ type fixture struct {
 	records      BatchRecords
 	roundLatency time.Duration
 	// highestTS is the highest timestamp that a call has returned.
-	highestTS keyspace.Timestamp
-	openCount int
+	highestTS              keyspace.Timestamp
+	openCount, searchCount int
 	// learners are members besides the three voters.
 	learners []keyspace.Replica
 }
@@ -104,7 +104,7 @@ func (f *fixture) Confirm(done func()) {
 }
 
 func (f *fixture) GetLeader() (keyspace.Address, uint64) { return f.host.Address(), testClusterID }
-func (f *fixture) Search()                               {}
+func (f *fixture) Search()                               { f.searchCount++ }
 func (f *fixture) OnLeaderChange(func())                 {}
 
 // startCall checks real-time order and the bound when the call completes.
