@@ -21,6 +21,10 @@ const (
 	wideFanOut          = 96
 	narrowFanOut        = 12
 	maxFanOutGatherTime = 150 * time.Millisecond
+	// A reply latency beyond the network's part and congestedLatency counts congestionWeight times.
+	// A node leads about that many shards, each of which needs its own round.
+	congestedLatency = 40 * time.Millisecond
+	congestionWeight = 4
 
 	// From pacedCommandRate on, a node's rounds overlap only at intervals of roundPeriod,
 	// and from half of that rate at half of that interval.
@@ -43,8 +47,9 @@ func GetLoadGatherTime(transactionRate int) time.Duration {
 
 // GetFanOutGatherTime returns the time between flushes to nodeCount nodes. A flush
 // costs a packet per node and a Raft round per shard whatever it carries, so a wide
-// fan-out flushes less often, and still less when the cluster answers slowly.
-func GetFanOutGatherTime(replyLatency time.Duration, nodeCount int) time.Duration {
+// fan-out flushes less often, and still less when the cluster answers slowly. roundTrip is the network's.
+func GetFanOutGatherTime(replyLatency, roundTrip time.Duration, nodeCount int) time.Duration {
+	replyLatency += (congestionWeight - 1) * max(replyLatency-2*roundTrip-congestedLatency, 0)
 	weight := nodeCount * min(nodeCount, narrowFanOut)
 	return min(replyLatency*time.Duration(weight)/(wideFanOut*narrowFanOut), maxFanOutGatherTime)
 }

@@ -45,3 +45,10 @@ func TestLoadGatherTimeGrowsWithTheRate(t *testing.T) {
 		require.Equal(t, expected, flow.GetLoadGatherTime(rate).Microseconds(), "rate %d", rate)
 	}
 }
+
+func TestFanOutGatherTimeGrowsFasterInACongestion(t *testing.T) {
+	const nodeCount, millisecond = 32, time.Millisecond
+	require.Equal(t, 10*millisecond, flow.GetFanOutGatherTime(30*millisecond, 0, nodeCount))
+	require.Equal(t, 80*millisecond, flow.GetFanOutGatherTime(90*millisecond, 0, nodeCount))
+	require.Equal(t, 30*millisecond, flow.GetFanOutGatherTime(90*millisecond, 40*millisecond, nodeCount), "a long round trip is no congestion")
+}

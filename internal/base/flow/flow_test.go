@@ -226,7 +226,7 @@ func TestScanLimitDoesNotRiseWhileATenthOfTransactionsIsSlow(t *testing.T) {
 
 func TestOneSlowReplyBarelyRaisesTheGatherTime(t *testing.T) {
 	const usual = 5 * time.Millisecond
-	require.Less(t, GetFanOutGatherTime(UpdateReplyLatency(usual, stallTimeout), wideFanOut), usual+usual/10)
+	require.Less(t, GetFanOutGatherTime(UpdateReplyLatency(usual, stallTimeout), 0, wideFanOut), usual+usual/10)
 }
 
 func TestRefusedClientsResendLittle(t *testing.T) {

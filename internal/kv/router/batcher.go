@@ -19,12 +19,14 @@ type batcher struct {
 	flushedNodeCount int
 	// replyLatency is a moving average over all shards.
 	replyLatency time.Duration
-	sampler      metrics.Sampler
+	// roundTrip is the network's, as of the last updateRoundTrip.
+	roundTrip time.Duration
+	sampler   metrics.Sampler
 }
 
 // GetGatherTime returns how long commands should gather between flushes.
 func (r *Router) GetGatherTime() time.Duration {
-	return flow.GetFanOutGatherTime(r.replyLatency, r.flushedNodeCount)
+	return flow.GetFanOutGatherTime(r.replyLatency, r.roundTrip, r.flushedNodeCount)
 }
 
 // SetTime starts a task of the owner at the given time.

@@ -114,8 +114,8 @@ func (r *Router) updateRoundTrip() {
 	if r.config.Links == nil {
 		return
 	}
-	roundTrip := r.config.Links.GetRoundTrip()
+	r.roundTrip = r.config.Links.GetRoundTrip()
 	for _, known := range r.shards {
-		known.window.SetRoundTrip(roundTrip)
+		known.window.SetRoundTrip(r.roundTrip)
 	}
 }
