@@ -349,3 +349,20 @@ func TestServerThatCallsManySilentServersSendsFewProbesAndFindsEveryRelay(t *tes
 		require.NotEmpty(t, suspect.Relay, suspect.Address)
 	}
 }
+
+func TestServerProbesALastingSuspectOnceASecond(t *testing.T) {
+	o := newObservation(3)
+	o.Observer, o.isUnreported = NewObserver(false, 0), true
+	getDelay := o.delayFirst(noReply, usualDelay)
+	o.run(2*time.Second, getDelay)
+	require.Equal(t, []Suspect{{Address: o.servers[0], Relay: o.servers[1]}}, o.ListSuspects())
+	o.run(2*time.Second, getDelay)
+	probeCount := 0
+	o.run(10*time.Second, func(probe Probe) time.Duration {
+		probeCount++
+		return getDelay(probe)
+	})
+	require.Equal(t, 10*(len(o.servers)+1), probeCount)
+	o.run(8*time.Second, o.delayFirst(usualDelay, usualDelay))
+	require.Empty(t, o.ListSuspects())
+}

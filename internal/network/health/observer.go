@@ -21,9 +21,11 @@ const (
 	// A gateway sends maxProbesPerTick probes a tick, besides those to doubtful servers.
 	maxProbesPerTick = 25
 	serverProbeTicks = 2
-	// maxUnreportedPerTick is how many of the links that only need a relay are probed in one tick. A congestion
-	// makes every server watch many such links, and probing them all would prolong it.
+	// In a congestion every server watches many unreported links, and all watch the metadata group, which their probes would
+	// keep late. So maxUnreportedPerTick such links have a turn in one tick, and after relaySearchTicks each has one in sparseProbeTicks.
 	maxUnreportedPerTick = 3
+	relaySearchTicks     = 30
+	sparseProbeTicks     = 10
 	// minBroadcastTicks spaces the rounds that bring a changed report to all servers at once.
 	minBroadcastTicks = 5
 
@@ -79,8 +81,6 @@ type Observer struct {
 	// suspicions is immutable, and hasNewSuspicions is set until all servers have been sent it.
 	suspicions       []Suspicion
 	hasNewSuspicions bool
-	// hasTurns reports that some unreported links wait for a later tick.
-	hasTurns bool
 	// relayCount rotates the choice of relays.
 	relayCount uint64
 }
@@ -99,6 +99,8 @@ type link struct {
 	// hasTurn allows probes in the current tick. turnTick is the last tick that allowed them while the link was unreported.
 	hasTurn  bool
 	turnTick int
+	// firstTick precedes the first tick of the watch, and probeTick is that of the last direct probe.
+	firstTick, probeTick int
 	// reconnectingUntil keeps a restarted server out of Report.Timely. The first observer to reach
 	// it would otherwise make the others' links, which are about to work, look broken.
 	reconnectingUntil time.Duration
@@ -129,7 +131,7 @@ func (o *Observer) findLink(address keyspace.Address) *link {
 func (o *Observer) Watch(now time.Duration, address keyspace.Address, isReported bool) {
 	index, isFound := o.searchLink(address)
 	if !isFound {
-		o.links = slices.Insert(o.links, index, &link{address: address})
+		o.links = slices.Insert(o.links, index, &link{address: address, firstTick: o.tickCount, probeTick: o.tickCount - serverProbeTicks})
 	}
 	if o.links[index].watchedAt = now; isReported {
 		o.links[index].reportedUntil = now + watchDuration
@@ -184,7 +186,11 @@ func (o *Observer) Tick(now time.Duration) (actions Actions) {
 	}
 	for i, l := range o.links {
 		isDue := isBroadcast || (o.tickCount+i)%o.getProbeTicks() == 0 || o.isGateway && (l.isDoubtful || l.score > 0)
-		if l.hasTurn && (isDue || o.hasTurns && !l.isReported(now)) {
+		if !l.isReported(now) {
+			isDue = l.hasTurn && o.tickCount-l.probeTick >= serverProbeTicks
+		}
+		if isDue {
+			l.probeTick = o.tickCount
 			l.direct.recordProbe(now)
 			actions.Probes = append(actions.Probes, Probe{To: l.address})
 		}
@@ -199,11 +205,11 @@ func (o *Observer) Tick(now time.Duration) (actions Actions) {
 func (o *Observer) assignTurns(now time.Duration) {
 	var unreported []*link
 	for _, l := range o.links {
-		if l.hasTurn = l.isReported(now); !l.hasTurn {
+		isDue := o.tickCount-l.firstTick <= relaySearchTicks || o.tickCount-l.turnTick >= sparseProbeTicks
+		if l.hasTurn = l.isReported(now); !l.hasTurn && isDue {
 			unreported = append(unreported, l)
 		}
 	}
-	o.hasTurns = len(unreported) > maxUnreportedPerTick
 	slices.SortStableFunc(unreported, func(a, b *link) int { return cmp.Compare(a.turnTick, b.turnTick) })
 	for _, l := range unreported[:min(len(unreported), maxUnreportedPerTick)] {
 		l.hasTurn, l.turnTick = true, o.tickCount
