@@ -81,7 +81,7 @@ var flowRules = []struct {
 	{"no abort in a backlog", overloadTrace, edit{"base/flow/retry.go", "FailoverTimeout+backlogMemory*w.getBacklog(now)", "FailoverTimeout"}},
 	{"few probes into a backlog", "internal/base/flow/TestProbesAreRarerWhileAShardHasABacklog", edit{"base/flow/retry.go", "w.getBacklog(now)/2", "0"}},
 	{"few probes in all", "internal/kv/router/TestProbeRateIsBoundedWhenEveryShardIsSilent", edit{"base/flow/retry.go", "*probeIntervalPerShard", "*0"}},
-	{"saturated servers keep leading", "internal/network/health/TestOverloadRaisesSuspicionOnlyOfABrokenLink", edit{"network/health/observer.go", "if l.direct.cpu.IsBusy {", "if false {"}},
+	{"saturated servers keep leading", "internal/network/health/TestOverloadRaisesSuspicionOnlyOfABrokenLink", edit{"network/health/observer.go", "if isOverloaded {", "if false {"}},
 	{"unapplied bytes", "internal/kv/shard/TestLeaderWithoutQuorumDropsPrewritesAtItsLimit", edit{"base/flow/leader.go", "> MaxUnappliedBytes", "< 0"}},
 	{"queued loads", "internal/kv/shard/TestLeaderDropsPrewritesAtItsLimitOfLoads", edit{"base/flow/leader.go", "> MaxQueuedLoads", "< 0"}},
 	{"gathering by load", batchingTrace, edit{"base/flow/batching.go", "gatherTimePerRate = 150", "gatherTimePerRate = 0"}},

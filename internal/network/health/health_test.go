@@ -179,6 +179,21 @@ func TestOverloadRaisesSuspicionOnlyOfABrokenLink(t *testing.T) {
 	require.Len(t, o.ListSuspects(), 1, "after the overload")
 }
 
+func TestCongestionRaisesSuspicionOnlyOfABrokenLink(t *testing.T) {
+	o := newObservation(90)
+	for index, server := range o.servers {
+		o.cpuStates[server] = CPUState{Stall: 60 * time.Millisecond}
+		if index%4 == 0 {
+			o.cpuStates[server] = CPUState{Stall: 200 * time.Millisecond}
+		}
+	}
+	o.run(time.Minute, o.delayFirst(usualDelay, usualDelay))
+	require.Empty(t, o.ListSuspects())
+	require.LessOrEqual(t, len(o.actions.Probes), maxProbesPerTick)
+	o.run(3*brokenTimeout, o.delayFirst(noReply, noReply))
+	require.Equal(t, []Suspect{{Address: o.servers[0]}}, o.ListSuspects())
+}
+
 // A third of the time, bursts of 300 ms delay the server's replies, as its checkpoints and collections may.
 func TestBurstsOfWorkRaiseNoSuspicion(t *testing.T) {
 	o := newObservation(9)

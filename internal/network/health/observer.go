@@ -33,6 +33,8 @@ const (
 	lateMargin = 10 * time.Millisecond
 	// One reply is late by itself at outlierFactor times that limit, as after a timeout of TCP.
 	outlierFactor = 8
+	// From congestedDelay beyond the network's round trip, the baseline shows that most servers wait for shared cores or disks.
+	congestedDelay = 100 * time.Millisecond
 	// A late tick adds lateScore to a link and a timely one subtracts 1, so a link that is
 	// late a seventh of the time hardly reaches suspectScore, and one stall of 500 ms does not.
 	lateScore    = 6
@@ -168,8 +170,9 @@ func (o *Observer) Tick(now time.Duration) (actions Actions) {
 	o.assignTurns(now)
 	// If no server answers, the fault may as well be this process's.
 	if baseline, hasBaseline := o.computeBaseline(now); hasBaseline {
+		roundTrip, _ := o.GetRoundTrip(now)
 		for _, l := range o.links {
-			l.updateScore(now, o.tickCount, 2*baseline+lateMargin)
+			l.updateScore(now, o.tickCount, 2*baseline+lateMargin, l.direct.cpu.IsBusy || baseline-roundTrip >= congestedDelay)
 		}
 		for _, l := range o.links {
 			if l.hasTurn || !l.isSuspect() {
@@ -251,14 +254,14 @@ func (o *Observer) findUsualDelay(now time.Duration, getDelay func(*path) time.D
 	return delays[max(len(delays)-1-getMinority(len(delays)), 0)], true
 }
 
-// updateScore counts only a broken link against a busy server. Its delay is that of its own
-// work, which would follow the leaderships to the next server (journal/flow-control.md).
-func (l *link) updateScore(now time.Duration, tick int, limit time.Duration) {
+// updateScore counts only a broken link against an overloaded server: a busy one, or any of a congested cluster.
+// Its delay is that of the work, which would follow the leaderships to the next server (journal/flow-control.md).
+func (l *link) updateScore(now time.Duration, tick int, limit time.Duration, isOverloaded bool) {
 	isLate := l.direct.isSilent(now) || l.direct.getStandingDelay() > limit || l.direct.getDelay(now) > outlierFactor*limit
-	if l.direct.cpu.IsBusy {
-		isLate = l.direct.getWait(now) >= brokenTimeout
+	if isOverloaded {
+		isLate = l.direct.getWait(now) >= max(brokenTimeout, 2*limit)
 	}
-	if l.isDoubtful = l.direct.getDelay(now) > limit && !l.direct.cpu.IsBusy; isLate {
+	if l.isDoubtful = l.direct.getDelay(now) > limit && !isOverloaded; isLate {
 		l.score, l.timelyTicks = min(l.score+lateScore, suspectScore), 0
 	} else {
 		l.score, l.timelyTicks = max(l.score-1, 0), l.timelyTicks+1
