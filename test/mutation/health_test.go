@@ -18,7 +18,7 @@ var healthRules = []weakenedRule{
 	{"degradations", degradedTrace, []edit{{"network/health/classifier.go", "gatewayMargin > 0 || peerSuspicionCount > max(len(working), 1)", "gatewayMargin > 9 || peerSuspicionCount > 9"}}},
 	{"disk delay", degradedTrace, []edit{{"network/health/path.go", "reply.DiskDelay,", "0,"}}},
 	{"CPU stalls", "test/sim/TestServerThatLosesHalfItsCPULosesItsLeaderships", []edit{{"network/health/path.go", "stallWeight*p.cpu.Stall", "0*p.cpu.Stall"}}},
-	{"own work is no stall", "internal/network/health/TestCPUMeterCountsOnlyRecurringStallsFromOutside", []edit{{"network/health/cpu_meter.go", "CPUSampleInterval - cpuTimePerCore", "CPUSampleInterval"}}},
+	{"own work is no stall", "internal/network/health/TestCPUMeterCountsOnlyRecurringStallsFromOutside", []edit{{"network/health/cpu_meter.go", "dueAt - cpuTimePerCore", "dueAt"}}},
 	{"standing delay", "internal/network/health/TestBurstsOfWorkRaiseNoSuspicion", []edit{{"network/health/path.go", "slices.Min(p.roundTrips[:])", "slices.Min(p.roundTrips[:1])"}}},
 	{"no successor in backoff", "internal/replication/replica/TestSlowLeaderIsNotReplacedByAServerInBackoff", []edit{{"replication/replica/successor.go", "!successor.IsInBackoff", "true"}}},
 	{"no busy successor", capacityTest, []edit{{"replication/replica/successor.go", " && !successor.CPUPercent.IsBusy()", ""}}},

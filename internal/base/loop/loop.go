@@ -53,3 +53,9 @@ func Every(l Loop, interval time.Duration, task func()) {
 	}
 	l.After(interval, tick)
 }
+
+// GetAlignedDelay returns the delay, between half and one and a half periods, from now to a multiple of period.
+// Timers with the same period then wake their process together, which costs much more than their tasks.
+func GetAlignedDelay(now, period time.Duration) time.Duration {
+	return (now + period).Round(period) - now
+}

@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// CPUSampleInterval is the period of the timer whose lateness a CPUMeter measures.
-const CPUSampleInterval = 20 * time.Millisecond
+// CPUSampleInterval is the period of the timer whose lateness a CPUMeter measures. It equals that of a replica host's checks of its peers.
+const CPUSampleInterval = 25 * time.Millisecond
 
 const (
 	cpuBucketDuration = 250 * time.Millisecond
@@ -44,10 +44,10 @@ func NewCPUMeter(coreCount int, now, cpuTime time.Duration) *CPUMeter {
 	return &CPUMeter{coreCount: coreCount, sampledAt: now, cpuTime: cpuTime}
 }
 
-// RecordSample takes a run of the timer, which was due CPUSampleInterval after the previous one.
-func (m *CPUMeter) RecordSample(now, cpuTime time.Duration) {
-	elapsed, cpuTimePerCore := now-m.sampledAt, (cpuTime-m.cpuTime)/time.Duration(m.coreCount)
-	stall := elapsed - CPUSampleInterval - cpuTimePerCore
+// RecordSample takes a run of the timer, which was due at dueAt.
+func (m *CPUMeter) RecordSample(now, dueAt, cpuTime time.Duration) {
+	cpuTimePerCore := (cpuTime - m.cpuTime) / time.Duration(m.coreCount)
+	stall := now - dueAt - cpuTimePerCore
 	first, last := int64(m.sampledAt/cpuBucketDuration), int64(now/cpuBucketDuration)
 	for index := max(first, last-cpuBucketCount); index <= last; index++ {
 		bucket := &m.buckets[index%cpuBucketCount]

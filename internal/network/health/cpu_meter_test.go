@@ -8,7 +8,7 @@ import (
 )
 
 func TestCPUMeterCountsOnlyRecurringStallsFromOutside(t *testing.T) {
-	const coreCount, stall = 4, 40 * time.Millisecond
+	const coreCount, interval, stall = 4, 20 * time.Millisecond, 40 * time.Millisecond
 	for name, test := range map[string]struct {
 		// The timer is late by lateness in one run of every spacing, and the process then uses lateShare of its cores.
 		spacing          int
@@ -28,11 +28,12 @@ func TestCPUMeterCountsOnlyRecurringStallsFromOutside(t *testing.T) {
 		now, cpuTime := time.Second, time.Duration(0)
 		meter := NewCPUMeter(coreCount, now, cpuTime)
 		for run := 1; now < time.Minute; run++ {
-			now, cpuTime = now+CPUSampleInterval, cpuTime+time.Duration(coreCount*test.share*float64(CPUSampleInterval))
+			now, cpuTime = now+interval, cpuTime+time.Duration(coreCount*test.share*float64(interval))
+			dueAt := now
 			if run%test.spacing == 0 {
 				now, cpuTime = now+test.lateness, cpuTime+time.Duration(coreCount*test.lateShare*float64(test.lateness))
 			}
-			if meter.RecordSample(now, cpuTime); now > 4*time.Second {
+			if meter.RecordSample(now, dueAt, cpuTime); now > 4*time.Second {
 				require.Equal(t, test.expected, meter.GetState(), "%s at %v", name, now)
 			}
 		}

@@ -34,7 +34,7 @@ func TestLeaderLoadComparesTheVotersWithTheFitOnes(t *testing.T) {
 func TestCPUMeterReturnsThePercentOfAllCores(t *testing.T) {
 	meter := NewCPUMeter(4, 0, 0)
 	for now := CPUSampleInterval; now < 10*time.Second; now += CPUSampleInterval {
-		if meter.RecordSample(now, now); now > 3*time.Second {
+		if meter.RecordSample(now, now, now); now > 3*time.Second {
 			require.InDelta(t, 25, int(meter.GetPercent()), 1, "at %v", now)
 		}
 	}

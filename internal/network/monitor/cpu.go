@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/jorvik-market/jorvik/internal/base/loop"
 	"github.com/jorvik-market/jorvik/internal/network/health"
 )
 
@@ -90,20 +91,25 @@ func (m *Monitor) extendCPUSampling() {
 	now := m.config.Runtime.Now()
 	if m.cpuSamplingUntil = now + cpuSamplingDuration; m.cpuMeter == nil {
 		m.cpuMeter = health.NewCPUMeter(max(m.server.CPUClock.CoreCount, 1), now, m.server.CPUClock.read())
-		m.loop.After(health.CPUSampleInterval, m.sampleCPU)
+		m.scheduleCPUSample(now)
 	}
 }
 
-func (m *Monitor) sampleCPU() {
+func (m *Monitor) scheduleCPUSample(now time.Duration) {
+	delay := loop.GetAlignedDelay(now, health.CPUSampleInterval)
+	m.loop.After(delay, func() { m.sampleCPU(now + delay) })
+}
+
+func (m *Monitor) sampleCPU(dueAt time.Duration) {
 	now, cpuTime := m.config.Runtime.Now(), m.server.CPUClock.read()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.cpuMeter.RecordSample(now, cpuTime)
+	m.cpuMeter.RecordSample(now, dueAt, cpuTime)
 	if now >= m.cpuSamplingUntil {
 		m.cpuMeter = nil
 		cpuStallSeconds.Set(0)
 		return
 	}
 	cpuStallSeconds.Set(m.cpuMeter.GetState().Stall.Seconds())
-	m.loop.After(health.CPUSampleInterval, m.sampleCPU)
+	m.scheduleCPUSample(now)
 }

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/loop"
 	"github.com/jorvik-market/jorvik/internal/replication/peer"
 )
 
@@ -52,5 +53,5 @@ func (h *Host) checkPeers() {
 			h.notifyReplicas((*replica).checkLiveness)
 		}
 	}
-	h.loop.After(h.config.HeartbeatInterval/peer.ChecksPerHeartbeat, h.checkPeers)
+	h.loop.After(loop.GetAlignedDelay(h.config.Runtime.Now(), h.config.HeartbeatInterval/peer.ChecksPerHeartbeat), h.checkPeers)
 }
