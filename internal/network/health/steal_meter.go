@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// StealSampleInterval is the least time between two samples of a StealMeter.
-	StealSampleInterval = time.Second
+	// StealSampleInterval is the least time between two samples of a StealMeter. Each parses a line for every core of the machine.
+	StealSampleInterval = 3 * time.Second
 	// stealTimeConstant is the age at which a sample has lost 63% of its weight.
 	stealTimeConstant = 10 * time.Second
 )

@@ -19,7 +19,7 @@ func TestStealMeterFollowsTheLastSeconds(t *testing.T) {
 		return percent
 	}
 	require.EqualValues(t, 0, runMachine(time.Minute, 0), "the time before the first sample does not count")
-	require.Equal(t, 60, readCount)
+	require.EqualValues(t, time.Minute/StealSampleInterval, readCount)
 	require.InDelta(t, 25, int(runMachine(10*time.Second, 40)), 2)
 	require.InDelta(t, 40, int(runMachine(time.Minute, 40)), 1)
 	require.EqualValues(t, 0, runMachine(time.Minute, 0))
