@@ -79,3 +79,26 @@ So once servers begin to recover locks or ask for timestamps, their searches for
 
 200 processes on six cores show the regression too, but other work on the machine makes two runs of one build differ more than two builds do.
 The question for an idle machine: which of the flush interval, the servers' timers and their searches for the oracle makes 1,000 processes collapse?
+
+**That machine could not answer it.** Its host withheld up to a third of the 32 cores, a mean fsync took 19 to 86 ms, and 09c3f79 refused 56% and 68% at 10,000 orders/s there.
+Today's build did not finish in any variant. Its message counts were the useful result, because they showed four loops in which slowness makes work:
+
+| Loop | Evidence | Change | Its effect |
+|---|---|---|---|
+| A server searched for a silent oracle 50 times a second, and resent 25 times. | 1.68 million requests to the metadata group, and 265,000 to the oracle | A server backs off with the request's age, to 500 ms. A gateway does not. | 0.26 to 0.29 million, and 26,000 to 30,000 |
+| A server probed each server that had left three requests unanswered, with two members of the metadata group as its baseline. | 6 to 7 million probes and replies, against 0.8 to 2 million Raft messages | Three such links have a turn in one tick. | 3.9 to 4.3 million |
+| All of them probed the same five members. | Each member answered 11,000 probes a second during `init`, which took 19 to 35 s, against 8 to 10 on 09c3f79. | After 3 s such a link has one turn a second. | 1.7 to 2.0 million; ready after 12 to 29 s |
+| In a congestion the slowest third of the servers was always suspect. | The gateway sent up to 4,300 probes a second, and up to 490 leaderships moved. 09c3f79 moved 6. | While the baseline is 100 ms above the network's round trip, only a broken link counts, as for a busy server. | With 200 processes, the gateway's probes fell from 16,000 to 31,000 to about 4,000 (with the rows above). Leaderships still moved in a collapse. |
+
+Two more causes came from 200 processes on six shared cores:
+
+- **Leaders now gather on a third of the nodes,** and the flush interval counts nodes. So 100 servers got 39 flushes a second instead of 22, and wrote 42,000 entries instead of 27,000 for the same orders.
+  A reply latency more than 40 ms above the network's part now counts four times. That leaves a healthy cluster alone, and changes nothing at 1,000 nodes, where the interval is at its limit.
+- **Timers took 18% of a server's CPU, against 6% on 09c3f79:** the CPU meter, the checks of peers, and parsing `/proc/stat`, a third each of the difference. The first two now share one wakeup, and the third runs every 3 s.
+  With 100 processes, removing all three had saved only 4% (70 to 67 s of CPU), so they matter only where most servers have little work.
+
+The last two changes were not timed singly, since two runs of one build differed more. With all of them, at 3,000 orders/s on those six cores, alternately: 5% and none refused, against none and 0.3% on 09c3f79.
+At 4,000/s, before the timers' change, it still refused 27% or did not finish, against 2% and 9%.
+
+Tried and dropped: a flush interval of up to 300 or 400 ms in a congestion, which showed no gain above the noise. A turn every second tick for a new link made `TestLocksSettleAcrossABrokenLink` fail, so new links keep every tick.
+A wrong guess: the searches for the oracle were not the main load. The probes were four times as many.
