@@ -25,7 +25,7 @@ type Config struct {
 	// GetLentBytes, if not nil, returns the part of CacheBytes that the caller uses itself. The
 	// cache shrinks to the rest at its next change. It must not block.
 	GetLentBytes func() int64
-	// GetLoggedBytes, if not nil, returns the bytes that the process has written to its log. Their rate paces the merges.
+	// GetLoggedBytes, if not nil, returns the bytes that the process has written to its log. Their rate paces the checkpoints and merges.
 	GetLoggedBytes func() int64
 	// EvictionOrder lists the tables whose key indexes are evicted before those of others, in that order.
 	EvictionOrder []keyspace.Table
@@ -113,7 +113,8 @@ type runEngine struct {
 	reservedBytes atomic.Int64
 	// writebackMutex keeps one write of all merges and imports in the disk's queue, which
 	// bounds what an fsync of the Raft log waits for.
-	writebackMutex sync.Mutex
+	writebackMutex  sync.Mutex
+	checkpointPacer checkpointPacer
 }
 
 // NewEngine returns the production engine.

@@ -12,14 +12,15 @@ const (
 	maxBurstDuration = 30 * time.Minute
 )
 
-// loadMeter samples the rate of the process's log while a merge runs or waits. It notices
-// a sale within one sample, long before the first checkpoint does.
+// loadMeter samples the rate of the process's log while a checkpoint runs, or a merge runs or waits. It notices
+// a sale within one sample, long before the first checkpoint ends.
 type loadMeter struct {
 	// If getLoggedBytes is nil, the process is never idle and has no burst.
 	getLoggedBytes func() int64
 
 	loggedBytes          int64
 	sampleTime           time.Time
+	rate                 float64
 	isIdle               bool
 	burstStart, burstEnd time.Time
 }
@@ -31,8 +32,8 @@ func (m *loadMeter) update() {
 		return
 	}
 	loggedBytes := m.getLoggedBytes()
-	rate := float64(loggedBytes-m.loggedBytes) / elapsed.Seconds()
-	if m.isIdle = rate < maxIdleLogRate && !m.sampleTime.IsZero(); rate >= minBurstLogRate {
+	m.rate = float64(loggedBytes-m.loggedBytes) / elapsed.Seconds()
+	if m.isIdle = m.rate < maxIdleLogRate && !m.sampleTime.IsZero(); m.rate >= minBurstLogRate {
 		// A sample covers all the time since the last one.
 		if m.sampleTime.After(m.burstEnd) {
 			m.burstStart = now

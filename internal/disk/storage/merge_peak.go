@@ -59,6 +59,14 @@ func (d *peakDetector) isIdle() bool {
 	return d.load.isIdle
 }
 
+// getLogRate returns the bytes a second that the process has recently written to its log.
+func (d *peakDetector) getLogRate() float64 {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.load.update()
+	return d.load.rate
+}
+
 func (d *peakDetector) resumeStores() {
 	d.mutex.Lock()
 	stores := d.waitingStores

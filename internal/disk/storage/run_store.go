@@ -142,7 +142,10 @@ func (s *runStore) writeCheckpoint(checkpoint Checkpoint) (View, error) {
 	if err := s.waitForMergeBacklog(); err != nil {
 		return nil, err
 	}
-	options := writeOptions{afterWrite: checkpointBytes.Add, mayEvictRetired: true, overlapsWriteback: true}
+	options := writeOptions{mayEvictRetired: true, overlapsWriteback: true, afterWrite: func(byteCount float64) {
+		checkpointBytes.Add(byteCount)
+		s.engine.paceCheckpoint(byteCount, checkpoint.GetBacklog)
+	}}
 	written, err := writeRun(&s.segmentDirectory, options, func(writer *runWriter) error {
 		return writer.addCells(checkpoint.Cells)
 	})

@@ -38,6 +38,9 @@ type Checkpoint struct {
 	// size. FilterVersion increases whenever it would reject more.
 	NewFilter     func() Filter
 	FilterVersion uint64
+	// GetBacklog, if not nil, lets Commit spread its writes over time. They get faster as its result
+	// rises from 0, and are not delayed from 1 on. It is called on any goroutine, and must not block.
+	GetBacklog func() float64
 }
 
 // Store is one replica's directory. Its methods block on the disk, so they

@@ -38,9 +38,12 @@ func (r *replica) isOverBufferBudget() bool {
 		r.bufferedBytes >= budget/max(1, len(r.host.listReplicas()))
 }
 
-func (r *replica) requestCheckpoint(done func()) {
+// requestCheckpoint is for a checkpoint that something waits for, so it is not paced.
+func (r *replica) requestCheckpoint(done func()) { r.enqueueCheckpoint(nil, done) }
+
+func (r *replica) enqueueCheckpoint(getBacklog func() float64, done func()) {
 	r.operations.enqueue(func(finish func()) {
-		r.writeCheckpoint(func() {
+		r.writeCheckpoint(getBacklog, func() {
 			r.publishState()
 			done()
 			finish()
@@ -49,8 +52,8 @@ func (r *replica) requestCheckpoint(done func()) {
 }
 
 // writeCheckpoint runs within an operation. When it calls done, the applied
-// state is durable or Raft has stopped.
-func (r *replica) writeCheckpoint(done func()) {
+// state is durable or Raft has stopped. getBacklog is storage.Checkpoint.GetBacklog.
+func (r *replica) writeCheckpoint(getBacklog func() float64, done func()) {
 	if r.node != nil && r.machineGroup != nil && r.machineGroup.failure != nil {
 		r.handleStoreFailure(r.machineGroup.failure)
 	}
@@ -70,7 +73,7 @@ func (r *replica) writeCheckpoint(done func()) {
 	var view storage.View
 	var size int64
 	r.runInBackground(func() (err error) {
-		checkpoint.State = record.Encode()
+		checkpoint.State, checkpoint.GetBacklog = record.Encode(), getBacklog
 		view, err = r.store.Commit(checkpoint)
 		size = r.store.Size()
 		return err

@@ -22,6 +22,13 @@ func (h *Host) GetLoggedBytes() int64 { return h.log.WrittenSize() }
 // Checkpoints run one at a time, which spreads their cost evenly, until one has reached overdueUrgency.
 const overdueUrgency = 1.5
 
+// The store paces a scheduled checkpoint less from overdueUrgency on, and not at all from unpacedUrgency. The same
+// holds between these shares of the write buffers' budget, so pacing ends before applying would pause.
+const (
+	unpacedUrgency                       = 2.0
+	pacedBufferShare, unpacedBufferShare = 0.6, 0.9
+)
+
 // checkpointSchedule is the host loop's state for one replica.
 type checkpointSchedule struct {
 	isRunning, isRefreshing bool
@@ -86,7 +93,9 @@ func (h *Host) scheduleCheckpoints() {
 	} else {
 		slices.SortStableFunc(candidates, func(a, b checkpointCandidate) int { return cmp.Compare(b.urgency, a.urgency) })
 	}
+	highestUrgency := 0.0
 	for _, candidate := range candidates {
+		highestUrgency = max(highestUrgency, candidate.urgency)
 		mayRunBesideOthers := candidate.urgency >= overdueUrgency || isOverBudget()
 		if runningCount == 0 && candidate.urgency >= 1 || runningCount < h.config.CheckpointConcurrency && mayRunBesideOthers {
 			runningCount++
@@ -94,6 +103,17 @@ func (h *Host) scheduleCheckpoints() {
 			h.startCheckpoint(candidate.replica)
 		}
 	}
+	h.urgencyPercent.Store(int64(100 * highestUrgency))
+}
+
+// getCheckpointBacklog is storage.Checkpoint.GetBacklog for a scheduled checkpoint.
+func (r *replica) getCheckpointBacklog() float64 {
+	if r.operations.hasWaiting.Load() {
+		return 1
+	}
+	bufferShare := float64(r.host.bufferedBytes.Load()) / float64(r.config.WriteBufferBytes)
+	urgency := float64(r.host.urgencyPercent.Load()) / 100
+	return max((bufferShare-pacedBufferShare)/(unpacedBufferShare-pacedBufferShare), (urgency-overdueUrgency)/(unpacedUrgency-overdueUrgency))
 }
 
 // computeUrgency returns the progress toward the nearest trigger of a checkpoint, as a multiple of that trigger.
@@ -135,7 +155,7 @@ func (h *Host) startViewRefresh(r *replica) {
 func (h *Host) startCheckpoint(r *replica) {
 	r.schedule.isRunning, r.schedule.threshold, r.schedule.logOffset = true, 0, h.log.WrittenSize()
 	r.loop.Post(func() {
-		r.requestCheckpoint(func() {
+		r.enqueueCheckpoint(r.getCheckpointBacklog, func() {
 			h.loop.Post(func() {
 				r.schedule.isRunning = false
 				h.scheduleCheckpoints()

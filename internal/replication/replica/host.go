@@ -46,6 +46,8 @@ type Host struct {
 	isLogBacklogged atomic.Bool
 	// hasCheckpointBacklog is the result of checkCheckpointBacklog.
 	hasCheckpointBacklog atomic.Bool
+	// urgencyPercent is the highest urgency of a checkpoint that had not started at the last scheduleCheckpoints.
+	urgencyPercent atomic.Int64
 	// hasFailedSnapshot reports a replica that still needs a snapshot which the disk did not take.
 	hasFailedSnapshot atomic.Bool
 	// isLogStalled stops the messages whose responses would pile up behind a write.

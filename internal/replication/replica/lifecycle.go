@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
@@ -18,11 +19,15 @@ type operationQueue struct {
 	isRunning bool
 	// interrupt ends the running operation's wait for the Raft log.
 	interrupt func()
+	// hasWaiting tells background work whether waiting has an element.
+	hasWaiting atomic.Bool
 }
 
 func (q *operationQueue) enqueue(operation func(finish func())) {
 	q.waiting = append(q.waiting, operation)
-	if !q.isRunning {
+	if q.isRunning {
+		q.hasWaiting.Store(true)
+	} else {
 		q.runNext()
 	}
 }
@@ -31,6 +36,7 @@ func (q *operationQueue) runNext() {
 	if q.isRunning = len(q.waiting) > 0; q.isRunning {
 		operation := q.waiting[0]
 		q.waiting[0], q.waiting = nil, q.waiting[1:]
+		q.hasWaiting.Store(len(q.waiting) > 0)
 		operation(q.runNext)
 	}
 }

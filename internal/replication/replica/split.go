@@ -74,7 +74,7 @@ func (r *replica) beginSplit(split codec.Command) {
 				return err
 			}, createChild)
 		})
-		r.writeCheckpoint(func() { readState(nil) })
+		r.writeCheckpoint(nil, func() { readState(nil) })
 	})
 }
 
