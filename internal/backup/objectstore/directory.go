@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"path"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -16,18 +17,28 @@ import (
 type directoryStore struct {
 	fileSystem vfs.FS
 	root       string
+	// syncedDirectories has the paths whose own entries this store has made durable.
+	syncedDirectories *sync.Map
 }
 
 // NewDirectory returns a store with one file for each object below root. Put creates the directories.
-func NewDirectory(fileSystem vfs.FS, root string) Store { return directoryStore{fileSystem, root} }
+func NewDirectory(fileSystem vfs.FS, root string) Store {
+	return directoryStore{fileSystem, root, new(sync.Map)}
+}
 
 func (d directoryStore) getPath(name string) string { return d.fileSystem.PathJoin(d.root, name) }
 
 func (d directoryStore) Put(_ context.Context, name string, data []byte) error {
 	filePath := d.getPath(name)
-	err := durable.ReplaceFile(d.fileSystem, filePath, data)
+	directory, err := d.fileSystem.PathDir(filePath), fs.ErrNotExist
+	// A directory that exists may be that of a process which has not synced its parent.
+	if _, isSynced := d.syncedDirectories.Load(directory); isSynced {
+		err = durable.ReplaceFile(d.fileSystem, filePath, data)
+	}
 	if errors.Is(err, fs.ErrNotExist) {
-		if err = durable.CreateDirectory(d.fileSystem, d.fileSystem.PathDir(filePath)); err == nil {
+		d.syncedDirectories.Delete(directory)
+		if err = durable.CreateDirectory(d.fileSystem, directory); err == nil {
+			d.syncedDirectories.Store(directory, true)
 			err = durable.ReplaceFile(d.fileSystem, filePath, data)
 		}
 	}
@@ -90,8 +101,11 @@ func (d directoryStore) List(_ context.Context, directory, startAfter string) (e
 	return entries, nil
 }
 
+// Delete also syncs before the removals, because the caller may rely on a listed object whose Put has not synced it yet.
 func (d directoryStore) Delete(ctx context.Context, names []string) error {
-	var directories []string
+	if err := d.syncDirectories(names); err != nil {
+		return err
+	}
 	for _, name := range names {
 		err := ctx.Err()
 		if err == nil {
@@ -100,12 +114,20 @@ func (d directoryStore) Delete(ctx context.Context, names []string) error {
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return wrapError("delete", name, err)
 		}
-		if directory := path.Dir(name); err == nil && !slices.Contains(directories, directory) {
+	}
+	return d.syncDirectories(names)
+}
+
+// syncDirectories syncs those directories of names that exist.
+func (d directoryStore) syncDirectories(names []string) error {
+	var directories []string
+	for _, name := range names {
+		if directory := path.Dir(name); !slices.Contains(directories, directory) {
 			directories = append(directories, directory)
 		}
 	}
 	for _, directory := range directories {
-		if err := durable.SyncDirectory(d.fileSystem, d.getPath(directory)); err != nil {
+		if err := durable.SyncDirectory(d.fileSystem, d.getPath(directory)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return wrapError("sync", directory, err)
 		}
 	}
