@@ -82,9 +82,12 @@ The real-time packages ran up to 14 at a time on four cores, beside a load of 20
 |---|---|---|---|
 | `TestStockRejectionNeedsSendsThatCanTakeTheStock` | After a stall of 1 s, `bench` cancels a stream and sends its orders to the second address. A second send explains `STOCK_RESERVED`, so the check was right to accept it. | One address, also in the two other tests that count no second send | 4 of 400 cases, 0 of 400 |
 | Two tests of `gateway` that create 5,000 long coupons, one under `-race` | Rows that have queued for 2 s are refused once their shard is silent for 450 ms. The call then ends with `UNAVAILABLE` and "repeat the call", as documented. The fixture repeated a call only if all rows were refused. | It also repeats this one. Any other `UNAVAILABLE` still fails the test. | 2 of about 25 runs of the package |
+| `TestRestoreReproducesSnapshotAndOutcomes`, under `-race` | It compared the warnings of one status, in which a stalled server was degraded and another had no heartbeat. | It waits for a status without those warnings, and compares as before. | Once |
 
 Left as they are, because they need more starvation than CI has:
 
 - `TestOrdersAndCallsLeaveAPausedGateway` exceeds its 10% if the whole process stalls for 0.7 s just as the gateway pauses.
-- One call of `TestLargestRequestsWorkOnTheSmallestBudget` had an unknown outcome, with about 100 clusters on four cores.
+- Four tests of `gateway` fail if their server is silent for 2 s, because their large reads are then shed or time out. With `-race`, one such read takes 0.3 to 0.5 s.
+  The package needs three cores with `-race`. It failed in 3 runs with fewer, and passed 3 of 3 on four.
+- With 400 ms added to every 60th sync, six tests in two processes timed out at their first write, within the same 7 s. The cause was not established; the disk was also writing build output.
 - `test/fault` with `-race` times out at the lowest priority on a saturated machine.

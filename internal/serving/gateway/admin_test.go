@@ -4,6 +4,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -32,11 +33,16 @@ func TestStatusListsNodesAndShards(t *testing.T) {
 	require.Equal(t, "stock", shards[0].Table)
 }
 
-// getCompleteStatus returns the first status in which every shard has answered in time.
+// getCompleteStatus returns the first status in which every shard has answered in time, and no server is late.
 func (f *fixture) getCompleteStatus() (response *jorvikv1.GetStatusResponse) {
+	isAboutDelay := func(warning string) bool {
+		return slices.ContainsFunc([]runbook.Code{runbook.NodeWithoutHeartbeat, runbook.NodeDegraded, runbook.LinkDegraded},
+			func(code runbook.Code) bool { return strings.HasPrefix(warning, code.Format("")) })
+	}
 	waitUntil(f.t, func() bool {
 		response = callOK(f, f.GetStatus, &jorvikv1.GetStatusRequest{})
-		return !slices.ContainsFunc(response.Shards, func(shard *jorvikv1.ShardStatus) bool { return shard.Error != "" })
+		return !slices.ContainsFunc(response.Shards, func(shard *jorvikv1.ShardStatus) bool { return shard.Error != "" }) &&
+			!slices.ContainsFunc(response.Warnings, isAboutDelay)
 	})
 	return response
 }
