@@ -381,3 +381,8 @@ exactly the number that the clients saw committed. No run was long enough for ga
 On commit 8aa1eee a build overlay made `Host.tick` and every replica's loop increment one global integer. With it,
 `GOFLAGS=-overlay=FILE go test -race ./test/fault -run TestKillEverything` failed with "WARNING: DATA RACE" in the log of each of the four
 servers. Without it the same command passed.
+
+## A question for separate machines
+
+Does the recorded check pass when whole machines lose power, with real packet loss and clock jumps? One machine's kernel offers neither of the last two.
+Three servers and one recorder suffice. [The power-loss check](power-loss-check.md) has the result.
