@@ -36,11 +36,21 @@ func (o *Options) AddFlags(flags *pflag.FlagSet, memoryPercent int) {
 // At the runtime's default of 512 KiB, their stack traces take 1% of a busy process's CPU.
 const heapProfileInterval = 8 << 20
 
+// formatError logs an error's message. The handler's own format, %+v, adds a stack trace to the errors of the file system library.
+func formatError(_ []string, attribute slog.Attr) slog.Attr {
+	if attribute.Value.Kind() == slog.KindAny {
+		if err, isError := attribute.Value.Any().(error); isError {
+			return slog.String(attribute.Key, fmt.Sprint(err))
+		}
+	}
+	return attribute
+}
+
 // Start configures the process-wide logger and garbage collector, and logs the version.
 func (o Options) Start(role string, logOutput io.Writer) *slog.Logger {
 	// The runtime otherwise ends a process at its first write to a standard error without a reader.
 	signal.Ignore(syscall.SIGPIPE)
-	logger := slog.New(slog.NewTextHandler(logOutput, &slog.HandlerOptions{Level: o.LogLevel}))
+	logger := slog.New(slog.NewTextHandler(logOutput, &slog.HandlerOptions{Level: o.LogLevel, ReplaceAttr: formatError}))
 	slog.SetDefault(logger)
 	runtime.GOMAXPROCS(int(o.CoreCount))
 	runtime.MemProfileRate = heapProfileInterval
