@@ -58,10 +58,11 @@ func (m *model) findUnreachable() (violated property) {
 func (m *model) keepsIntactCommits(g *group, running serverSet) bool {
 	var newest entryID
 	for i := range running.all() {
-		switch replica := &g.replicas[i]; {
-		case !replica.isIntact() || replica.disk.isRetired || m.hasEntry(newest, replica.commit):
-		case m.hasEntry(replica.commit, newest):
-			newest = replica.commit
+		// Without withCommitIndexes, a leader's stop discards the rest of its commit index.
+		switch replica, commit := &g.replicas[i], m.roundCommit(g.replicas[i].commit); {
+		case !replica.isIntact() || replica.disk.isRetired || m.hasEntry(newest, commit):
+		case m.hasEntry(commit, newest):
+			newest = commit
 		default:
 			// No log has both commits. That takes more faulty disks than R1 allows.
 			return true
