@@ -116,11 +116,15 @@ func (l *Log) popFreeFile(isFaulty bool) *segmentFile {
 	return file
 }
 
-// takeFreeFile returns nil if the next segment needs a new file. While rounds keep
-// failing, every other one tries a faulty file, because the disk may have no room for a new one.
+// takeFreeFile returns nil if the next segment needs a new file. Rounds that keep failing alternate between a new file,
+// because every free one may be unwritable, and a free one, even if faulty, because the disk may have no room for a new one.
 func (l *Log) takeFreeFile() *segmentFile {
+	count := l.writer.failureCount
+	if count > 1 && count%2 == 1 {
+		return nil
+	}
 	file := l.popFreeFile(false)
-	if count := l.writer.failureCount; file == nil && count > 0 && count%2 == 0 {
+	if file == nil && count > 0 && count%2 == 0 {
 		return l.popFreeFile(true)
 	}
 	return file

@@ -93,3 +93,26 @@ func TestFullDiskIsNotReportedAsUnwritable(t *testing.T) {
 	n.host.SetDiskFull(false)
 	n.appendAndWait(id, newEntryWrite(5, 10))
 }
+
+// Trying each free file in turn would outlast unwritableTimeout, although a new file works.
+func TestManyUnwritableFreeFilesDelayNoNewFile(t *testing.T) {
+	const freeFileCount, failedRoundCount = 100, 3
+	n, id := newNodeWithEntries(t, 3), newGroupID(1)
+	n.simulator.RunFor(time.Second)
+	for range freeFileCount {
+		n.log.writer.lastFileNumber++
+		file, err := n.log.createSegmentFile(n.log.writer.lastFileNumber, n.log.getMinSegmentSize())
+		require.NoError(t, err)
+		n.log.addFreeFile(file)
+	}
+	files := n.listFiles()
+	n.faults.isUnwritable = func(path string) bool {
+		return slices.ContainsFunc(files, func(file fileRange) bool { return file.path == path })
+	}
+	n.log.config.RetryInterval = 100 * time.Millisecond
+	startTime := n.simulator.Now()
+	n.appendAndWait(id, newEntryWrite(4, 10))
+	require.EqualValues(t, failedRoundCount, (n.simulator.Now()-startTime)/n.log.config.RetryInterval)
+	n.restartAfterPowerLoss()
+	require.Len(t, readAllEntries(t, n.log.OpenGroup(id)), 4)
+}
