@@ -248,3 +248,7 @@ Cost, with the sale's other calls.
 | CPU of workers, µs per attempt | 24 | 27 |
 | Disk bytes per attempt | 1,287 | 1,519 |
 | Disk bytes per committed order | 2,158 | 2,546 |
+
+## Nine empty servers on the final code
+
+The question: do the later changes to probes, timers, the flush interval and the pace of checkpoints keep the small cluster's 23 / 90? One machine has no host that withholds CPU from some servers only.
