@@ -252,3 +252,97 @@ Cost, with the sale's other calls.
 ## Nine empty servers on the final code
 
 The question: do the later changes to probes, timers, the flush interval and the pace of checkpoints keep the small cluster's 23 / 90? One machine has no host that withholds CPU from some servers only.
+
+**It took 72 / 451 on 56969885, and refused 886 of 30 million orders.** No answer was wrong, and it sold 99.9% of an ideal store's units. The hosts were the worst of any run:
+
+| Run | Stolen cores of the median server, and of the last two | Idle floor's p99 | Orders |
+|---|---|---|---|
+| Empty, f0241de2 | 0.25; 0.64 and 0.55 | 18 | 23 / 90 |
+| Full, f0241de2 | 0.40; 1.3 and 1.0 | 14 | 48 / 295 |
+| Empty, 56969885 | 0.39; 2.1 and 1.5 | 33 | 72 / 451 |
+
+The latency follows the stolen CPU, and the wait for a flush is unchanged. But **the run does not answer the question:** no budget was left to run the earlier build on the same machines, so a regression is not ruled out.
+The two starved servers handed over their leaderships, which left the others about 0.6 idle cores. The oracle stayed on one of those, and its replies took 40 / 144, against 11 / 24. That is the largest part of an order's median.
+A busy server is never degraded, so nothing moved the oracle, or took the data shards' leaderships off its server. That is the next thing to try.
+
+Calls, and each worker's p99. The floor is two bare TCP round trips to random servers, the least that an order needs. Twice the idle floor's p99 is 66 ms, which replaces the limit for orders.
+
+| Call | Count | Misses | p50 / p99 | Median | 90% | Last |
+|---|---|---|---|---|---|---|
+| orders | 30,000,000 | 151,227 | 72 / 643 | 623 | 991 | 991 (machine 20) |
+| orders without unknown | 29,849,659 | 886 | 72 / 451 | 428 | 623 | 623 (machine 20) |
+| retried orders | 150,341 | 0 | 266 / 1,106 | 1,081 | 1,212 | 1,212 (machine 20) |
+| cached read | 120,000,000 | 442,869 | 270 / 1,581 | 1,540 | 1,638 | 1,638 (machine 18) |
+| cancel | 895,072 | 3,405 | 350 / 1,221 | 1,196 | 1,278 | 1,278 (machine 18) |
+| capture | 14,313,696 | 52,243 | 190 / 1,212 | 1,122 | 1,581 | 1,581 (machine 20) |
+| expiry | 2,681,886 | 0 | 176 / 950 | 950 | 950 | 950 (machine 17) |
+| feed | 35,781,308 | 0 | 506 / 2,048 | 2,048 | 2,048 | 2,048 (machine 17) |
+| list | 600,000 | 18,192 | 127 / miss | miss | miss | miss (machine 22) |
+| order read | 11,997 | 42 | 102 / 360 | 352 | 387 | 387 (machine 19) |
+| stock read | 6,000,000 | 22,327 | 403 / 1,188 | 1,180 | 1,253 | 1,253 (machine 18) |
+| *floor, loaded* | 54,841 |  | 8.5 / 40 | 37 | 52 | 52 (machine 21) |
+| *floor, idle* | 2,531 |  | 6.9 / 33 | 34 | 38 | 38 (machine 17) |
+
+Stages, from the histograms `jorvik_…_seconds`, and each process's p99.
+
+| Stage | On | A second | p50 / p99 | Median | 90% | Last |
+|---|---|---|---|---|---|---|
+| `gateway_flush_wait` | gateway | 7,973 | 1.6 / 6.1 | 5.8 | 14 | 14 (machine 14) |
+| `gateway_order_duration` | gateway | 250,692 | 66 / 372 | 373 | 465 | 465 (machine 14) |
+| `gateway_prewrite_duration` | gateway | 7,973 | 33 / 185 | 187 | 271 | 271 (machine 14) |
+| `oracle_request` | gateway | 3,490 | 40 / 144 | 137 | 181 | 181 (machine 14) |
+| `expiry_delay` | server | 12,284 | 297 / 1,586 | 987 | 3,867 | 3,867 (machine 1) |
+| `oracle_request` | server | 1,337 | 42 / 145 | 146 | 164 | 164 (machine 3) |
+| `raftlog_sync_duration` | server | 4,781 | 0.49 / 10 | 9.8 | 21 | 21 (machine 1) |
+| `replica_checkpoint_duration` | server | 9.1 | 727 / 2,009 | 2,012 | 2,043 | 2,043 (machine 1) |
+| `shard_round_duration` | server | 6,885 | 14 / 86 | 86 | 138 | 138 (machine 1) |
+| `shard_round_wait` | server | 8,283 | 1.6 / 22 | 20 | 44 | 44 (machine 5) |
+
+Machines, while orders were sent.
+
+| Measure | Servers: Median | Servers: 90% | Servers: Last | Gateways: Median | Gateways: 90% | Gateways: Last | Workers: Median | Workers: 90% | Workers: Last |
+|---|---|---|---|---|---|---|---|---|---|
+| User, cores | 1.5 | 1.7 | 1.7 (machine 2) | 1 | 1.3 | 1.3 (machine 11) | 0.59 | 0.88 | 0.88 (machine 18) |
+| Kernel, cores | 1.1 | 1.2 | 1.2 (machine 6) | 0.86 | 1.1 | 1.1 (machine 11) | 0.81 | 0.87 | 0.87 (machine 19) |
+| Disk wait, cores | 0.071 | 0.1 | 0.1 (machine 8) | 0 | 8.3e-05 | 8.3e-05 (machine 16) | 0 | 8.3e-05 | 8.3e-05 (machine 21) |
+| Steal, cores | 0.39 | 2.1 | 2.1 (machine 1) | 0.38 | 1.8 | 1.8 (machine 14) | 0.47 | 1.2 | 1.2 (machine 21) |
+| Idle, cores | 0.76 | 0.52 | 0.52 (machine 3) | 1.5 | 1.3 | 1.3 (machine 11) | 1.8 | 1.4 | 1.4 (machine 21) |
+| Its process, cores | 1.9 | 2 | 2 (machine 2) | 1.2 | 1.6 | 1.6 (machine 11) | 0.99 | 1.2 | 1.2 (machine 18) |
+| Its worker, cores | 0 | 0 | 0 (machine 8) | 0 | 0 | 0 (machine 9) | 0.99 | 1.2 | 1.2 (machine 18) |
+| Its process, peak MB | 4,919 | 5,557 | 5,557 (machine 2) | 794 | 844 | 844 (machine 13) | 797 | 950 | 950 (machine 22) |
+| Sent, MB/s | 38 | 44 | 44 (machine 2) | 34 | 63 | 63 (machine 10) | 11 | 48 | 48 (machine 17) |
+| TCP segments/s | 40,219 | 44,365 | 44,365 (machine 8) | 44,659 | 64,540 | 64,540 (machine 11) | 19,419 | 21,865 | 21,865 (machine 22) |
+| Resent segments/s | 0.57 | 2 | 2 (machine 1) | 0.17 | 1.6 | 1.6 (machine 9) | 0.05 | 0.79 | 0.79 (machine 21) |
+| Disk writes/s | 1,388 | 3,047 | 3,047 (machine 8) | 0.033 | 0.033 | 0.033 (machine 9) | 0.0083 | 0.0083 | 0.0083 (machine 22) |
+| Disk written, MB/s | 36 | 42 | 42 (machine 8) | 0.00014 | 0.00014 | 0.00014 (machine 9) | 3.4e-05 | 3.4e-05 | 3.4e-05 (machine 22) |
+| Disk read, MB/s | 0.066 | 0.34 | 0.34 (machine 6) | 6.8e-05 | 0.00061 | 0.00061 (machine 12) | 3.4e-05 | 0.00068 | 0.00068 (machine 21) |
+
+The last machines, by the p99 of a server's replication or of the orders.
+
+| Machine | p99 | Steal, cores | Idle, cores | Its process, cores | TCP segments/s | Disk written, MB/s | Elections won |
+|---|---|---|---|---|---|---|---|
+| server machine 1 | 138 | 2.1 | 0.7 | 0.88 | 9,493 | 34 | 8 |
+| server machine 5 | 114 | 1.5 | 1.1 | 0.98 | 10,810 | 36 | 4 |
+| server machine 2 | 103 | 0.37 | 0.68 | 2 | 44,185 | 36 | 7 |
+| server machine 3 | 92 | 0.76 | 0.52 | 1.9 | 39,476 | 35 | 5 |
+| server machine 0, the median | 86 | 0.65 | 0.62 | 1.9 | 42,025 | 36 | 8 |
+| gateway machine 14 | 465 | 1.8 | 1.4 | 0.37 | 7,525 | 0.00014 | 0 |
+| gateway machine 9 | 404 | 0.38 | 2.2 | 0.83 | 19,546 | 0.00014 | 0 |
+| gateway machine 16 | 395 | 0.55 | 1.4 | 1.3 | 44,659 | 0.00014 | 0 |
+| gateway machine 10 | 385 | 0.6 | 1.4 | 1.2 | 63,816 | 0.00014 | 0 |
+| worker machine 20 | 623 | 0.58 | 1.8 | 0.99 | 19,327 | 3.4e-05 | 0 |
+| worker machine 17 | 494 | 0.47 | 1.7 | 1.1 | 21,622 | 3.4e-05 | 0 |
+| worker machine 19 | 483 | 0.51 | 2 | 0.91 | 19,419 | 3.4e-05 | 0 |
+| worker machine 18 | 428 | 0.34 | 1.8 | 1.2 | 19,983 | 3.4e-05 | 0 |
+
+Cost, with the sale's other calls.
+
+| Measure | While orders were sent | With the next 62 s |
+|---|---|---|
+| CPU of servers and gateways, µs per attempt | 97 | 119 |
+| Of that, in the kernel | 23 | 32 |
+| Of that, servers | 59 | 76 |
+| Of that, gateways | 37 | 43 |
+| CPU of workers, µs per attempt | 25 | 28 |
+| Disk bytes per attempt | 1,256 | 1,493 |
+| Disk bytes per committed order | 2,107 | 2,503 |
