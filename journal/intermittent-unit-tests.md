@@ -91,3 +91,9 @@ Left as they are, because they need more starvation than CI has:
   The package needs three cores with `-race`. It failed in 3 runs with fewer, and passed 3 of 3 on four.
 - With 400 ms added to every 60th sync, six tests in two processes timed out at their first write, within the same 7 s. The cause was not established; the disk was also writing build output.
 - `test/fault` with `-race` times out at the lowest priority on a saturated machine.
+
+## `TestStatusPageShowsNoFiguresWithoutAQuorum`
+
+In one whole CI run its gateway process was gone, and the page said so. Its log was deleted with the test, so the cause is inferred. Children get `SIGKILL` when the *thread* that started them ends,
+and that test process also runs servers, whose checkpoints end a thread each (`priority.RunLow`). A child now keeps its thread locked until it exits, for local clusters and the S3 server alike.
+Without the lock, `TestChildOutlivesTheParentsOtherThreads` lost its child in 4 of 5 runs, and with it in none of 20. The page's test is unchanged.

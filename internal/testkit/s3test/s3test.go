@@ -18,6 +18,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/stretchr/testify/require"
 
+	"github.com/jorvik-market/jorvik/internal/base/childprocess"
 	"github.com/jorvik-market/jorvik/internal/testkit/freeporttest"
 	"github.com/jorvik-market/jorvik/internal/testkit/prerequisite"
 )
@@ -63,10 +64,11 @@ func Start(t *testing.T) *Server {
 	logFile, err := os.Create(logPath)
 	require.NoError(t, err)
 	defer logFile.Close()
-	command.Dir, command.Stdout, command.Stderr, command.SysProcAttr = directory, logFile, logFile, newProcessAttributes()
+	command.Dir, command.Stdout, command.Stderr = directory, logFile, logFile
 	command.Env = []string{"HOME=" + directory, "TMPDIR=" + directory, "AWS_EC2_METADATA_DISABLED=true"}
-	require.NoError(t, command.Start())
-	t.Cleanup(func() { _ = command.Wait() }) // The test's context has killed it.
+	exited, err := childprocess.Start(command)
+	require.NoError(t, err)
+	t.Cleanup(func() { <-exited }) // The test's context has killed it.
 	s.process = command.Process
 	if err := s.createBucket(); err != nil {
 		log, _ := os.ReadFile(logPath)

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/jorvik-market/jorvik/internal/base/childprocess"
 )
 
 // terminateTimeout is how long a process may drain before it is killed.
@@ -18,10 +20,9 @@ const terminateTimeout = 15 * time.Second
 
 // child is one run of a process.
 type child struct {
-	process *os.Process
-	exited  chan struct{}
-	// state is valid once exited is closed.
-	state *os.ProcessState
+	// command.ProcessState is valid once exited is closed.
+	command *exec.Cmd
+	exited  <-chan struct{}
 }
 
 func (c *child) hasExited() bool {
@@ -37,9 +38,9 @@ func (c *child) hasExited() bool {
 // after terminateTimeout.
 func (c *child) stop(signal syscall.Signal) (hasTimedOut bool) {
 	// Signalling fails only if the process has already exited.
-	_ = c.process.Signal(signal)
-	_ = c.process.Signal(syscall.SIGCONT)
-	timer := time.AfterFunc(terminateTimeout, func() { _ = c.process.Kill() })
+	_ = c.command.Process.Signal(signal)
+	_ = c.command.Process.Signal(syscall.SIGCONT)
+	timer := time.AfterFunc(terminateTimeout, func() { _ = c.command.Process.Kill() })
 	<-c.exited
 	return !timer.Stop()
 }
@@ -52,17 +53,12 @@ func (c *Cluster) spawn(p *Process) error {
 	}
 	command := exec.CommandContext(context.Background(), p.Command[0], p.Command[1:]...)
 	command.Env = c.getEnvironment()
-	command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, newProcessAttributes()
-	if err := command.Start(); err != nil {
+	command.Stdout, command.Stderr = logFile, logFile
+	exited, err := childprocess.Start(command)
+	if err != nil {
 		return errors.Join(fmt.Errorf("start %s: %w", p.Name, err), logFile.Close())
 	}
-	started := &child{process: command.Process, exited: make(chan struct{})}
-	p.PID, c.children[p.Name] = command.Process.Pid, started
-	go func() {
-		_ = command.Wait()
-		started.state = command.ProcessState
-		close(started.exited)
-	}()
+	p.PID, c.children[p.Name] = command.Process.Pid, &child{command: command, exited: exited}
 	return logFile.Close()
 }
 
@@ -105,7 +101,7 @@ func (c *Cluster) sendSignal(name string, signal syscall.Signal) error {
 	if err != nil {
 		return err
 	}
-	if err := running.process.Signal(signal); err != nil {
+	if err := running.command.Process.Signal(signal); err != nil {
 		return fmt.Errorf("signal %s: %w", name, err)
 	}
 	return nil

@@ -101,7 +101,7 @@ func (c *Cluster) checkNoneHasExited(processes []Process) error {
 	for _, p := range processes {
 		if run := c.children[p.Name]; run.hasExited() {
 			output, _ := os.ReadFile(c.LogPath(p.Name))
-			return fmt.Errorf("%s ended (%s); the end of %s:\n%s", p.Name, run.state, c.LogPath(p.Name), output[max(0, len(output)-logTailSize):])
+			return fmt.Errorf("%s ended (%s); the end of %s:\n%s", p.Name, run.command.ProcessState, c.LogPath(p.Name), output[max(0, len(output)-logTailSize):])
 		}
 	}
 	return nil
