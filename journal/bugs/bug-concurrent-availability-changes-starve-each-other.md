@@ -10,7 +10,11 @@ up to n²/2 attempts. The seed's coordinator timeout of 300 ms, against the defa
 
 With the default timeouts, no fault and up to 7 ms of delay for each message, 28 to 31 of 300 simultaneous calls commit, and the others are refused after 3 s (12 seeds). Without that delay all commit, in 2.7 s (2 seeds).
 
-**Not fixed.** It was found after the last change of the product, and the call is an operator's. No option was built.
+**That cause was only half right.** Making the calls retry one at a time after a conflict changed nothing: the seed had 154 conflicts and 37,510 retries. The attempts queue for the item's lock, and time out there.
+
+**Fix.** A gateway sends one change of an item at a time, in the order of arrival, and refuses one that has waited 3 s. The seed passes. A first form queued a call before it had read its items, so one unavailable item would have delayed the changes of the others.
+To rule out a merely different schedule, that form was also switched on
+only when the repeats begin, and 6 s later, and both pass. One item still takes only about ten changes a second on that network, since each is a read and a classic commit, so a larger burst is partly refused.
 
 | Option | Expected effect |
 |---|---|
@@ -18,4 +22,5 @@ With the default timeouts, no fault and up to 7 ms of delay for each message, 28
 | A random backoff after a conflict | Fewer failed attempts, and no order among the calls |
 | The shard merges the fields into the gate | No conflict, but a new mutation, and the shard must check the window |
 
-**Test.** `TestKnownBugManyAvailabilityChangesOfOneItemAreRefused` in `test/sim`.
+**Tests.** `TestManyAvailabilityChangesOfFewItemsNeedFewAttempts` in `test/sim` replaces the known-bug test. Its 300 changes need at most 1,200 messages with prewrites on 30 seeds, and needed 8,600 to 9,500.
+`TestConcurrentAvailabilityChangesKeepEachOthersFields` now uses three gateways, so that its calls still conflict, and it still fails without the condition on the gate.

@@ -22,8 +22,9 @@ var errNoAvailabilityField = apierror.NewInvalidError("the request sets none of 
 type availabilityChange struct {
 	writer *Writer
 	patch  *rules.AvailabilityPatch
-	// conflictDeadline ends the retries after other changes of the items, as for any contended key.
+	// conflictDeadline ends the wait for other changes of the items, and the retries after them, as for any contended key.
 	conflictDeadline time.Duration
+	isQueued         bool
 	done             func(*jorvikv1.SetAvailabilityResponse, error)
 }
 
@@ -61,6 +62,10 @@ func (c *availabilityChange) readGates() {
 			c.done(nil, apierror.ConvertFreshReadError(read.Err))
 			return
 		}
+		// A call joins the queue only after a read, so an unavailable item does not delay the changes of its other items.
+		if !c.isQueued && !c.enqueue() {
+			return
+		}
 		switch mutations, fence, err := c.patch.BuildMutations(read.Rows); {
 		case err != nil:
 			c.done(nil, err)
@@ -72,6 +77,30 @@ func (c *availabilityChange) readGates() {
 	})
 }
 
+// enqueue lets a gateway send one change of an item at a time, because hundreds of waiters at the item's shard
+// would time out and be repeated. It reports whether c may run at once.
+func (c *availabilityChange) enqueue() (isReady bool) {
+	w, done := c.writer, c.done
+	task := &queuedTask{keys: c.patch.BuildStockKeys(), resume: c.retry}
+	c.isQueued = true
+	c.done = func(response *jorvikv1.SetAvailabilityResponse, err error) {
+		for _, next := range w.availabilityChanges.finish(task) {
+			w.Loop.Post(next.resume)
+		}
+		done(response, err)
+	}
+	return w.availabilityChanges.add(task)
+}
+
+// retry follows another change of the items.
+func (c *availabilityChange) retry() {
+	if c.writer.Runtime.Now() > c.conflictDeadline {
+		c.done(nil, apierror.ErrOverloaded)
+		return
+	}
+	c.readGates()
+}
+
 func (c *availabilityChange) handleResult(result txn.Result) {
 	var err error
 	switch result.Status {
@@ -80,11 +109,8 @@ func (c *availabilityChange) handleResult(result txn.Result) {
 		err = c.patch.DecodeResult(result.Value)
 	case kv.StatusMismatch:
 		pathAvailabilityConflict.Record()
-		if c.writer.Runtime.Now() <= c.conflictDeadline {
-			c.readGates()
-			return
-		}
-		err = apierror.ErrOverloaded
+		c.retry()
+		return
 	default:
 		err = apierror.ConvertFailure(result)
 	}

@@ -38,7 +38,8 @@ type Config struct {
 // Writer implements the calls that change orders or the catalog, and those that return an order's outcome.
 type Writer struct {
 	Config
-	copies copyTable
+	copies              copyTable
+	availabilityChanges keyQueue
 }
 
 // NewWriter returns a Writer.

@@ -156,7 +156,14 @@ func TestAvailabilityKeepsOmittedFields(t *testing.T) {
 }
 
 func TestConcurrentAvailabilityChangesKeepEachOthersFields(t *testing.T) {
-	f := startFixture(t)
+	t.Parallel()
+	// One gateway sends an item's changes one at a time, so each field has its own.
+	cluster := startCluster(t, 1)
+	var gateways [3]*fixture
+	for index := range gateways {
+		gateways[index] = startGateway(t, cluster, func(*Config) {})
+	}
+	f := gateways[0]
 	opensAt, closesAt := timestamppb.New(time.Now().Add(time.Hour)), timestamppb.New(time.Now().Add(2*time.Hour))
 	for index := range 10 {
 		itemID := fmt.Sprint("item", index)
@@ -165,7 +172,7 @@ func TestConcurrentAvailabilityChangesKeepEachOthersFields(t *testing.T) {
 		for field, request := range []*jorvikv1.SetAvailabilityRequest{{OpensAt: opensAt}, {ClosesAt: closesAt}, {Paused: new(true)}} {
 			request.RequestId, request.ItemIds = fmt.Sprint(itemID, "-", field), []string{itemID}
 			calls.Go(func() error {
-				_, err := f.SetAvailability(f.ctx, request)
+				_, err := gateways[field].SetAvailability(f.ctx, request)
 				return err
 			})
 		}
