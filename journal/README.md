@@ -135,7 +135,7 @@ of its day; [docs/](../docs/) describes today's. [bugs/](bugs/) has one report f
 - [An independent check of the recovery rules, the safe defaults and the new order path](recovery-and-order-path-check.md)
 - [The final independent check](final-independent-check.md)
 - [Review of the tests that changed after 838b2c3](test-review.md)
-- [Two tests under internal/ depended on the machine's speed](intermittent-unit-tests.md)
+- [Intermittent tests, and their causes](intermittent-unit-tests.md)
 - [No test covered an oversized Raft message for an older peer](oversized-raft-message-test.md)
 - [Review of the code against its libraries](library-review.md)
 - [An independent review of the final code](final-code-review.md)

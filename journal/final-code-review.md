@@ -67,7 +67,7 @@ All on a 32-core virtual machine that ran other tests, at the lowest priority. A
 | `TestSeeds`, 2,000 from 46000000 | f0241de2 | All pass |
 | The same, 1,000 from 46100000, packing off the loop | a906574f | All pass |
 | **The same, 10,000 from 47000000** | be4ef5e5 | All pass, in 121 minutes of CPU |
-| The same, 10,000 from 49000000 | 0736c334, the final code | All pass |
+| The same, 10,000 from 49000000 | 0736c334 | All pass |
 | The same, 6,000 from 48000000, after 4299ef13 changed the pace of rejoin requests | 44ba01a9 | All pass |
 | `RandomFaults`, 1,000 from 46000000 and 1,000 from 47000000 | a906574f, 44ba01a9 | All pass |
 | `RestoresMatch`, 1,000 from 46000000 | 7c094e28 | All pass |
@@ -76,3 +76,36 @@ All on a 32-core virtual machine that ran other tests, at the lowest priority. A
 | Mutations of the simulation, up to 3,000 seeds | a906574f, 6cdb1e5a | 65 of 67 are noticed. "S13 prewrites below the safe point" needs seed 5197, on d6a3effa. The last is S41 above. |
 | Single rules: 84 of fast commit, 9 of backups, 66 of flow, 21 of health, 12 safe defaults | d6a3effa | Each fails its test |
 | All 52 fuzz targets, 60 s each | a906574f | Six fail, as above. After its fix each ran for 60 to 150 s more. |
+
+## A second review, from 0736c334 to 1940a75b
+
+It too was done without having written the product's code, apart from the balancer's random source (ba59fb3b). It found no lost order and no wrong answer.
+It found one failing seed, and the [intermittent tests](intermittent-unit-tests.md) from `TestCheckout` to `TestRestoreReproducesSnapshotAndOutcomes`.
+
+| Commits | Verdict |
+|---|---|
+| a1618e35, 823b7c30, tests of `bench` | As strict: the assertions are the same, and fewer falsified orders are harder to find. The first only added time, and cec53cac reduces the cause. |
+| b9fcfa2d, the first cursor | As strict. The assertions are the same. |
+| a08be13f, three traces on more seeds | Stricter |
+| d55709a1, 20db9761, the commits that an accepted loss keeps | No fault found. Every log has the zero commit, so a plan without a loss compares as before. This review missed the first commit's defects, which the second fixes. |
+| c5f9fe1b, 39e86ce3, the recovery model | The search has the same order of states. The new property excludes only replicas that contradict each other, and a weakening violates it. |
+| 2e578948 to ce1f8852, probes, back-off, flushes and timers | No fault found. They change when messages are sent, and no rule of safety. The changed tests and mutations check the same behaviour. |
+| 73d0dc44, paced checkpoints | No fault found. Pacing ends at the next write once an operation waits. The simulation does not run these sleeps. |
+| d96ca480, syncs of a backup directory | No fault found. An unreadable ancestor is skipped, and the map has one entry for each of four directories. |
+| 56969885, 65b8a0b6, a84b0b8e | No fault found. The browser's library locks its own thread, and no other code sets a parent-death signal. |
+| 1940a75b, one availability change at a time | No fault found. A call waits only for earlier ones, so there is no cycle. The draft let an unavailable item delay the changes of others. |
+
+| Run | Commit | Result | Minutes of CPU |
+|---|---|---|---|
+| `TestSeeds`, 10,000 from 52000000 | 56969885 | **9,999 pass, and seed 52004966 fails** its [limit for the last answers](bugs/bug-concurrent-availability-changes-starve-each-other.md). 1940a75b fixes it. | 116 |
+| All 66 mutations of the simulation | 56969885 | Each is noticed: "S13 prewrites below the safe point" at seed 4057, the others by seed 442. | 85 |
+| Single rules: 84 of fast commit, 9 of backups, 66 of flow, 21 of health, 12 safe defaults | 56969885 | Each fails its test | 80 |
+| All 52 fuzz targets, 40 s each | 56969885 | All pass | |
+| The mutation of availability, and the 12 safe defaults | 1940a75b | Each is noticed | |
+| `test/format`: the directories and backups of all three releases | 56969885, 1940a75b | Passes | |
+| Every `rapid` property, 10,000 cases | b9fcfa2d | All pass | |
+
+To save time, a copy of the mutation test stopped at the first failed seed, and first tried the seed that had failed in a trial on cec53cac.
+
+**A fuzz run can pass without fuzzing.** `FuzzSegmentStream` ran 5 inputs in 40 s, and seven other targets under 16,000. Its workers were probably minimizing a new input, for which Go allows 60 s.
+With `-fuzzminimizetime 10x` and a core of its own, each of the eight ran 66,000 to 313,000 inputs in 60 s, and passed.

@@ -1,4 +1,4 @@
-# Two tests under internal/ depended on the machine's speed
+# Intermittent tests, and their causes
 
 **Found by** runs of the packages' tests on a starved CPU, with random pauses (SIGSTOP), and with delayed fsyncs (`strace -e inject`).
 
