@@ -91,6 +91,7 @@ of its day; [docs/](../docs/) describes today's. [bugs/](bugs/) has one report f
 - [An erased disk and an old copy revive an obsolete membership](recovery-obsolete-membership.md)
 - [What remains of a damaged replica](retained-logs.md)
 - [Model check of the recovery code](recovery-model.md)
+- [The long recovery model passes whole](long-recovery-model.md)
 - [An independent check of recovery](recovery-check.md)
 
 ## Disk

@@ -53,6 +53,8 @@ The design's own checker had a private copy of the rules, one group and one vers
 
 ## Results
 
+These are of an earlier version. [The long run of all 130 cases](long-recovery-model.md) is later.
+
 `go test ./test/recoverymodel -v -timeout 0 -long -run RulesHold` takes about 3,900 CPU-seconds and 19 GiB. It ran in two processes, on seven cores of a busy 32-core
 machine, for 14 minutes. The default form exhausts no case. `scenarios_test.go` has the bounds: 2 to 5 servers, terms
 up to 4, and at most 5 entries, 3 changes, 3 disk faults and 3 recoveries. A search stops at 5 million states. Each random case has 10,000 walks with up to 22

@@ -1,6 +1,6 @@
 # An accepted loss waits for its own survivor's replica of a lost child
 
-**Found by** a simulated test, written to reproduce another wait after an accepted loss. 823b7c30 has it too. It has not been shown on real processes.
+**Found by** a simulated test, written to reproduce another wait after an accepted loss. 823b7c30 has it too. A fault test on real processes then ended with the same message, after the same three faults.
 
 **Symptom.** A shard splits. One voter dies, one returns to a copy from before the split, and the third finds both of its stores corrupt.
 `declare-lost --accept-loss` of the dead one ends with `the replicas at [...] are not ready`, naming the copy's server. Neither shard gets a leader, and nothing is changed.
