@@ -86,6 +86,9 @@ func (o *operator) superviseShards() {
 		o.runCommands(lost, true, func() {})
 	case !o.isActive && o.scenario.damagesManyStores && o.lacksOnlyForcedEntries():
 		pathForcedEntryLost.Record()
+		for _, shard := range o.replicaMonitor.listShards() {
+			o.replicaMonitor.forgetForcedProposals(shard)
+		}
 		o.runCommands(lost, true, func() {})
 	case !o.isActive && o.lacksOnlyUncreatedVoters():
 		pathSkippedSplitAccepted.Record()

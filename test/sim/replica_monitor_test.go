@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"maps"
+
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/jorvik-market/jorvik/internal/base/coverage"
@@ -41,6 +43,9 @@ type logPosition struct {
 type appliedProposal struct {
 	hash    uint64
 	address keyspace.Address
+	// leaderlessTerm is the term in which that server applied it without a leader, as a forced entry makes it do.
+	// It is zero if there was a leader, or once another server has applied it.
+	leaderlessTerm uint64
 }
 
 // monitoredMachine keeps its position in a prefix of the state record, so the
@@ -146,7 +151,11 @@ func (m *monitoredMachine) Close() {
 func (m *monitoredMachine) Apply(data []byte) {
 	m.position.proposalCount++
 	if m.process.IsAlive() {
-		m.monitor.checkProposal(m.position, appliedProposal{xxhash.Sum64(data), m.process.LocalAddress()})
+		proposal := appliedProposal{hash: xxhash.Sum64(data), address: m.process.LocalAddress()}
+		if leader, term := m.group.Leader(); leader == "" {
+			proposal.leaderlessTerm = term
+		}
+		m.monitor.checkProposal(m.position, proposal)
 	}
 	m.StateMachine.Apply(data)
 }
@@ -179,5 +188,16 @@ func (m *replicaMonitor) checkProposal(position logPosition, actual appliedPropo
 	} else if expected.hash != actual.hash {
 		m.failf("divergence: proposal %d of shard %d has hash %x on %s, but had %x on %s",
 			position.proposalCount, position.shardID, actual.hash, actual.address, expected.hash, expected.address)
+	} else if expected.address != actual.address {
+		expected.leaderlessTerm = 0
+		m.applied[position] = expected
 	}
+}
+
+// forgetForcedProposals takes the accepted loss of a forced entry. It gives up the proposals that only this
+// entry has committed, on one server. No leader has served since, so none of them was answered.
+func (m *replicaMonitor) forgetForcedProposals(shard *shardHistory) {
+	maps.DeleteFunc(m.applied, func(position logPosition, proposal appliedProposal) bool {
+		return position.shardID == shard.newest.ID && proposal.leaderlessTerm > shard.leaderTerm && proposal.leaderlessTerm == shard.forcedTerm
+	})
 }
