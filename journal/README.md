@@ -104,6 +104,7 @@ of its day; [docs/](../docs/) describes today's. [bugs/](bugs/) has one report f
 - [What history costs an order](history-cost.md)
 - [Stores prove their identity, and survive full and failing disks](store-identity.md)
 - [Six servers on one disk](disk-bandwidth.md)
+- [Pacing checkpoints](checkpoint-pacing.md)
 
 ## Speed
 

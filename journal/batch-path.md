@@ -175,7 +175,7 @@ The log as the value store is compared in [history-cost.md](history-cost.md#the-
 
 ## Where the time goes on one machine
 
-Two minutes with 30 million shoppers, on be4ef5e5 for the sales and 7c094e28 for `zipf`. [The manual](../docs/performance.md) has all runs. Each column is one run, as p50 / p99.
+Two minutes with 30 million shoppers, on be4ef5e5 for the sales and 7c094e28 for `zipf`. [The earlier figures](earlier-performance.md#the-two-sales-on-be4ef5e5) have all runs of the sales. Each column is one run, as p50 / p99.
 Stages come from the processes' histograms, and include the load of the catalog. One machine has no last machines, so the tail is that of the requests.
 
 | | Whole sale | The same on tmpfs | Ticket sale | `zipf`, 500,000/s |
@@ -207,7 +207,7 @@ The least latency is about 4 ms, which an order takes at 1,000/s. Most rejection
 
 1. **The shared disk.** An order writes 1,025 bytes, of which 430 are new blocks. In the seconds that fail, the mean sync rises from 0.7 ms to between 2 and 9, while a quarter of the cores are idle.
    On tmpfs the whole sale passes with every figure near or below half of its limit, and `zipf` passes at 1,000,000/s for 20 s. At the disk's sustained 430 MiB/s, even the least 500 bytes allow only 900,000 orders/s (calculated).
-   The whole sale turns a mean sync of 3 or 4 ms into a p99 of 200 or more. That amplification was not traced.
+   The whole sale turns a mean sync of 3 or 4 ms into a p99 of 200 or more. [checkpoint-pacing.md](checkpoint-pacing.md) traces that.
 2. **CPU.** 1,000,000/s takes 27 of 32 cores with the generator, before merges. No stage has over a fifth of the cost. The redesigns under "What is left" are each worth 1 to 4 µs.
 3. **Unexplained:** one stall of 1.6 s in `hot` at 500,000/s, which refused 777,000 orders, and one of 0.9 s in the whole sale. Neither run lost CPU to its host.
 

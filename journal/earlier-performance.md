@@ -274,3 +274,33 @@ About 27 ms of a CLI call is the start of its process. Bulk commands, in seconds
 | `audit` | 0.08 | 6.0 | 17 (155 MiB) |
 | `backup` (80,000; 16M; 63M rows) | 0.07 | 4.1 | 20 |
 | `restore` | 0.09 | 12 | 35 |
+
+## The two sales on be4ef5e5
+
+Commit `be4ef5e5`, with 250,000 attempts a second for two minutes and 30 million shoppers. [Benchmarking](../docs/benchmarking.md#the-two-sales) describes both.
+
+```sh
+$run --cluster-flag --gateway-flag=--fault-abandon-rate=0.01 -- --workload bench/workloads/whole-sale.yaml --duration 2m --set 'cached_read_rate: 100000'
+```
+
+| p99 | Limit | Whole sale | Whole sale, tmpfs | Ticket sale |
+|---|---|---|---|---|
+| Orders | 50 | **142**, **169** | 19 | 32, 37 |
+| Their worst second | 250 | **miss**, **918** | 25 | 50, 58 |
+| Captures | 100 | **261**, **295** | 30 | 38, 45 |
+| Cancellations | 250 | **467**, **479** | 54 | |
+| Fresh reads | 100 | **399**, **373** | 52 | 65, 87 |
+| Stale reads | 20 | **207**, **225** | 5.5 | 4.6, 4.7 |
+| Lists | 100 | **586**, **512** | 29 | 35, 40 |
+| Feed | 500 | **647**, **549** | 97 | 112, 130 |
+| Latest expiry | 2,000 | 762, 512 | 69 | 89, 124 |
+| Retry of an abandoned order | 500 | 342, 363 | 77 | 95, 104 |
+| Refused (count) | 0 | **10,507**, 0 | 0 | 0, 0 |
+| Orders' median | | 14, 13 | 10 | 20, 20 |
+| CPU per attempt, µs | | 89, 88 | 92 | 78, 75 |
+
+A third run of each sale failed while the host withheld 8 to 10 cores: the whole sale refused 5 million calls, and the ticket sale's p99 was 3,572.
+So **the whole sale passed none of three runs, and the ticket sale two**. The whole sale commits 17.9 million orders and the ticket sale 4.35 million.
+The runs in the table sold at least 99.99% of the units that an ideal store would.
+
+For 70 s, the whole sale passed three of three runs on `e154e10`, with an orders' p99 of 27, 25 and 25. In the alternate runs, release `09c3f79` refused 1 to 3 million.

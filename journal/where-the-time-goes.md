@@ -420,3 +420,31 @@ Cost, with the sale's other calls.
 | CPU of workers, µs per attempt | 57 | 57 |
 | Disk bytes per attempt | 2,196 | 2,210 |
 | Disk bytes per committed order | 3,682 | 3,705 |
+
+## One machine on 56969885
+
+Two minutes with 30 million shoppers, 6 servers and 3 gateways on 32 vCPUs. [The manual](../docs/performance.md) has the commands and all runs. Each column is one run, as p50 / p99 in ms.
+Stages come from the processes' histograms, while orders were sent. One machine has no last machines, so the tail is that of the requests. The limit is about 4 ms, which an order takes at 1,000/s.
+
+| | Whole sale, best run | Whole sale, third run | Ticket sale | `hot`, 400,000/s |
+|---|---|---|---|---|
+| Order | 16 / 40 | 18 / miss | 20 / 32 | 13 / 20 |
+| Wait for the gateway's flush | 2.1 / 5.6 | 2.2 / 8.0 | 1.8 / 5.1 | 2.2 / 5.7 |
+| Wait for the shard's round | 2.0 / 6.5 | 1.8 / 7.3 | 2.7 / 7.2 | 1.8 / 6.3 |
+| Raft round | 4.1 / 14 | 4.9 / 166 | 2.7 / 5.7 | 3.2 / 6.0 |
+| Of that, a sync of the log | 0.7 / 3.7 | 0.7 / 6.6 | 0.5 / 1.7 | 0.6 / 2.0 |
+| Oracle | 5.4 / 18 | 6.0 / 92 | 3.5 / 7.1 | 4.0 / 7.8 |
+| Cores: user; kernel; idle or waiting for the disk; withheld | 14.9; 4.6; 9.8; 1.6 | 13.9; 4.4; 10.2; 2.8 | 11.6; 4.7; 13.6; 0 | 9.1; 3.7; 18.1; 0 |
+| Disk; of that the log, MiB/s | 328; 169 | 318; 166 | 195; 88 | 396; 194 |
+| CPU of servers; gateways, µs an attempt | 65; 24 | 63; 24 | 51; 24 | 24; 6.6 |
+
+No profile was taken. [batch-path.md](batch-path.md#where-the-time-goes-on-one-machine) has the last one.
+
+### What stands in the way
+
+1. **Withheld CPU.** Of nine runs, the four that lost none passed, and the five that lost 1.6 to 11 cores failed. In the whole sale's third run, seconds that lost 5 or 6 cores had a mean sync of 3.8 ms,
+   six idle cores and orders of 1.5 s. The virtual disk probably needs the host's CPU too. Why a Raft round of 47 ms at p99 then lets such a backlog grow was not traced.
+   On a quiet host, 823b7c30 had an orders' p99 of 28 in three runs of the whole sale, which were stopped before their other limits were checked. **No two-minute whole sale of the final code had a quiet host.**
+2. **The disk, from about 550,000 placements a second,** where the servers write as much as a throttled host takes. Below that, [paced checkpoints](checkpoint-pacing.md) keep bursts out of its queue.
+3. **Fresh reads** have the least slack: 65 to 89 ms of 100 on a quiet host, and the only failure of the best run.
+4. **CPU.** A placement takes 30 µs before merges, against a target of 12 and a limit of 2.2, and no stage has over a fifth of it.
