@@ -136,6 +136,7 @@ of its day; [docs/](../docs/) describes today's. [bugs/](bugs/) has one report f
 - [The independent check under faults](fault-tests.md)
 - [An independent check of the recovery rules, the safe defaults and the new order path](recovery-and-order-path-check.md)
 - [The final independent check](final-independent-check.md)
+- [An independent check under power loss](power-loss-check.md)
 - [Review of the tests that changed after 838b2c3](test-review.md)
 - [Intermittent tests, and their causes](intermittent-unit-tests.md)
 - [No test covered an oversized Raft message for an older peer](oversized-raft-message-test.md)
