@@ -71,7 +71,7 @@ We first blamed the oracle's clients, which search 50 times a second while it is
 Under load the gateway suspected up to a third of the servers, and every server compared each suspect with each other one ten times a second, which took 30% of their CPU.
 What remains is not traced. Even 5,000 orders/s take 22 cores, so a busy server's fixed cost has probably grown: it samples its CPU 50 times a second, and watches its leaders every 25 ms.
 
-On the idle machine, [the two builds are alike at 10,000/s](../docs/scale.md#1000-processes-on-one-machine) in two runs of three. One more run beside 12 busy cores refused 70%.
+On the idle machine, a0e5a072 took 153 / 338 and 148 / 291 at 10,000/s, and refused 10% in a third run. 09c3f79 took 162 / 303. One more run beside 12 busy cores refused 70%.
 In that run and at 30,000/s, a sampled server sent about 3,000 requests to the metadata group and 550 to the oracle, against under 100 and none in the good runs.
 So once servers begin to recover locks or ask for timestamps, their searches for a late oracle probably keep it late. The dropped change above should be tried again on this build.
 
@@ -102,3 +102,7 @@ At 4,000/s, before the timers' change, it still refused 27% or did not finish, a
 
 Tried and dropped: a flush interval of up to 300 or 400 ms in a congestion, which showed no gain above the noise. A turn every second tick for a new link made `TestLocksSettleAcrossABrokenLink` fail, so new links keep every tick.
 A wrong guess: the searches for the oracle were not the main load. The probes were four times as many.
+
+**The regression is smaller, but not gone.** On the first machine, [the final code](../docs/scale.md#1000-processes-on-one-machine) refused 44% at 10,000 orders/s and 47% at 5,000, against 28% and 0.2% on 09c3f79.
+The code before these changes had not ended after 60 s at 10,000/s, in one run. That machine had become slower: 09c3f79 had refused none there earlier. About 900 threads waited for the disk, and the cores were 88 to 100% busy or waiting for it.
+One call had no reply from the oracle for 5 s. What remains is not traced. Not tried: a flush interval that follows the oracle's latency, and no probes between servers in a congestion.

@@ -109,3 +109,11 @@ To save time, a copy of the mutation test stopped at the first failed seed, and 
 
 **A fuzz run can pass without fuzzing.** `FuzzSegmentStream` ran 5 inputs in 40 s, and seven other targets under 16,000. Its workers were probably minimizing a new input, for which Go allows 60 s.
 With `-fuzzminimizetime 10x` and a core of its own, each of the eight ran 66,000 to 313,000 inputs in 60 s, and passed.
+
+## The last seeds, and two cores
+
+| Run | Commit | Result |
+|---|---|---|
+| `TestSeeds`, 10,000 from 53000000 | 1940a75b | 9,999 pass. Seed 53001537 met [a fault of the monitor](bugs/bug-monitor-requires-proposals-of-a-lost-forced-entry.md), and passes with its correction. |
+| The README's two commands, from a fresh clone on two cores, with only Go on `PATH` and an empty build cache | 56969885 | Both pass, in 92 s and 2,008 s. |
+| `.ci/run` on 30 cores | 56969885; 13d71278 | Failed in `TestStatusPageShowsNoFiguresWithoutAQuorum`; passed in 448 s |

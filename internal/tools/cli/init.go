@@ -32,7 +32,8 @@ It prints the new cluster's ID before it changes anything, and returns once each
 Gateways, node commands and the servers that you add later need that ID.
 
 Without --cluster-id it exits with 1 if a server already has an ID. With --cluster-id it creates
-nothing: it completes an interrupted run, and changes nothing in an existing cluster.
+nothing: it continues an interrupted run, and changes nothing in an existing cluster.
+Check 'jorvik status' afterwards.
 
 With --for-restore, the cluster refuses every call but status until 'jorvik restore' has succeeded.
 Without it, the first write, such as a retried checkout, rules out a restore.`,
