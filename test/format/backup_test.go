@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -17,40 +19,78 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
+	"github.com/jorvik-market/jorvik/internal/backup/objectstore"
 	"github.com/jorvik-market/jorvik/internal/tools/localcluster"
 )
 
-// firstRelease has no hold timeouts, refunds or availability, and exports no placed_at.
-const firstRelease = "71cff9e"
+const (
+	// firstRelease has no hold timeouts, refunds or availability, and exports no placed_at.
+	firstRelease     = "71cff9e"
+	backupsDirectory = "testdata/backups"
+)
 
 // testdata/backups/write.sh has the calls that each release received.
 func TestBackupOfEachReleaseRestoresWhole(t *testing.T) {
 	binary := buildBinary(t)
-	for _, release := range []string{firstRelease, "838b2c3", "09c3f79"} {
+	for _, release := range []string{firstRelease, "838b2c3", "09c3f79", "c7968569"} {
 		t.Run(release, func(t *testing.T) {
-			path := "testdata/backups/" + release
-			c := startProcessCluster(t, localcluster.Config{
-				Directory: t.TempDir(), Binary: binary, NodeCount: 1, IsForRestore: true,
-			})
-			restore := exec.CommandContext(t.Context(), binary, "restore", path+".backup", "--address", c.GatewayAddresses()[0])
-			output, err := restore.CombinedOutput()
-			require.NoError(t, err, "%s", output)
-
-			expected := readExport(t, path+".json")
-			c.checkTables(expected)
-			c.checkAudit()
-			c.checkRestoredOutcomes(expected)
-			c.checkRestoredAdjustments(expected)
-			if release != firstRelease {
-				c.checkRestoredRefundAndAvailability(expected)
-			}
-			c.checkTables(expected) // The repeated calls have changed nothing.
-			c.checkPurchaseCounter("alice", "midnight", "lamp", 2)
+			path := filepath.Join(backupsDirectory, release)
+			restoreBackup(t, binary, path+".backup").checkRestoredCluster(release, readExport(t, path+".json"))
 		})
 	}
 }
 
-// readExport reads the JSON Lines of all four tables. The first field of a row identifies its table.
+func TestContinuousBackupOfEachReleaseRestoresWhole(t *testing.T) {
+	binary := buildBinary(t)
+	for name, flags := range map[string][]string{
+		"c7968569": nil, "c7968569-encrypted": {"--identity", filepath.Join(backupsDirectory, "test-identities.txt")},
+	} {
+		path, err := filepath.Abs(filepath.Join(backupsDirectory, name))
+		require.NoError(t, err)
+		arguments := append([]string{objectstore.Location{Path: path + ".continuous"}.String()}, flags...)
+		times, err := os.ReadFile(path + ".times")
+		require.NoError(t, err)
+		for line := range strings.Lines(string(times)) {
+			until, exportName, _ := strings.Cut(strings.TrimSpace(line), " ")
+			t.Run("windows of "+exportName, func(t *testing.T) {
+				c := restoreBackup(t, binary, slices.Concat(arguments, []string{"--until", until})...)
+				expected := readExport(t, filepath.Join(backupsDirectory, exportName))
+				if exportName == name+".json" {
+					c.checkRestoredCluster(name, expected)
+					return
+				}
+				c.checkTables(expected)
+				c.checkAudit()
+			})
+		}
+		t.Run("last base of "+name, func(t *testing.T) {
+			restoreBackup(t, binary, arguments...).checkRestoredCluster(name, readExport(t, path+".json"))
+		})
+	}
+}
+
+// restoreBackup runs jorvik restore with arguments on a new cluster.
+func restoreBackup(t *testing.T, binary string, arguments ...string) *processCluster {
+	c := startProcessCluster(t, localcluster.Config{Directory: t.TempDir(), Binary: binary, NodeCount: 1, IsForRestore: true})
+	arguments = slices.Concat([]string{"restore", "--address", c.GatewayAddresses()[0]}, arguments)
+	output, err := exec.CommandContext(t.Context(), binary, arguments...).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return c
+}
+
+func (c *processCluster) checkRestoredCluster(release string, expected *tables) {
+	c.checkTables(expected)
+	c.checkAudit()
+	c.checkRestoredOutcomes(expected)
+	c.checkRestoredAdjustments(expected)
+	if release != firstRelease {
+		c.checkRestoredRefundAndAvailability(expected)
+	}
+	c.checkTables(expected) // The repeated calls have changed nothing.
+	c.checkPurchaseCounter("alice", "midnight", "lamp", 2)
+}
+
+// readExport reads the JSON Lines of all tables. The first field of a row identifies its table.
 func readExport(t *testing.T, path string) *tables {
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
@@ -69,6 +109,9 @@ func readExport(t *testing.T, path string) *tables {
 		case `{"shopper_id"`:
 			account := parseMessage(t, line, new(jorvikv1.Account))
 			exported.accounts[account.ShopperId] = account
+		case `{"commit_ts"`:
+			entry := parseMessage(t, line, new(jorvikv1.LedgerEntry))
+			exported.ledger[getLedgerEntryID(entry)] = entry
 		default:
 			coupon := parseMessage(t, line, new(jorvikv1.Coupon))
 			exported.coupons[coupon.CouponCode] = coupon
@@ -90,7 +133,11 @@ func (c *processCluster) checkRestoredOutcomes(expected *tables) {
 		requireEqualMessages(c.t, outcome, actual)
 		requireEqualMessages(c.t, outcome, c.store.PlaceOrder(c.t.Context(), request).Outcome)
 		if client.GetOutcomeStatus(outcome) != client.StatusAborted { // An abort is recorded without contents.
-			request.Amount++
+			request.Amount, request.IsFree = request.Amount+1, false
+			if request.Lines[0].Amount != nil {
+				request = proto.CloneOf(request)
+				*request.Lines[0].Amount++
+			}
 			c.requireCode(codes.AlreadyExists, c.store.PlaceOrder(c.t.Context(), request).Err)
 		}
 	}
@@ -98,6 +145,7 @@ func (c *processCluster) checkRestoredOutcomes(expected *tables) {
 		checkOutcome(&jorvikv1.PlaceOrderRequest{
 			OrderId: order.OrderId, ShopperId: order.ShopperId, Lines: order.Lines, CouponCode: order.CouponCode,
 			Amount: order.Amount, SaleId: order.SaleId, HoldTimeoutMs: order.ComputeHoldTimeoutMs(),
+			Metadata: order.Metadata, IsFree: order.Amount == 0,
 		}, &jorvikv1.Outcome{Status: jorvikv1.OutcomeStatus_OUTCOME_STATUS_COMMITTED, CommitTs: order.CommitTs})
 	}
 	for orderID, outcome := range map[string]string{

@@ -1,6 +1,7 @@
 package format
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -40,6 +41,14 @@ func (e *tables) applyCall(call *recordedCall) {
 		for _, code := range request.CouponCodes {
 			e.coupons[code] = &jorvikv1.Coupon{CouponCode: code}
 		}
+	case *jorvikv1.RevokeCouponsRequest:
+		for _, code := range request.CouponCodes {
+			e.coupons[code].Revoked = true
+		}
+	case *jorvikv1.SetAccountsBlockedRequest:
+		for _, id := range request.ShopperIds {
+			e.accounts[id].Blocked = request.Blocked
+		}
 	case *jorvikv1.AdjustStockRequest:
 		e.items[request.ItemId].Stock += request.Delta
 		e.items[request.ItemId].TotalSupplied += request.Delta
@@ -65,7 +74,7 @@ func newHeldOrder(request *jorvikv1.PlaceOrderRequest, commitTS uint64) *jorvikv
 	order := &jorvikv1.Order{
 		OrderId: request.OrderId, ShopperId: request.ShopperId, Lines: request.Lines, CouponCode: request.CouponCode,
 		Amount: request.Amount, SaleId: request.SaleId, State: jorvikv1.OrderState_ORDER_STATE_HELD,
-		CommitTs: commitTS, PlacedAt: timestamppb.New(getTime(commitTS)),
+		CommitTs: commitTS, PlacedAt: timestamppb.New(getTime(commitTS)), Metadata: request.Metadata,
 	}
 	if request.HoldTimeoutMs != 0 {
 		order.ExpiresAt = timestamppb.New(getTime(commitTS).Add(time.Duration(request.HoldTimeoutMs) * time.Millisecond))
@@ -79,7 +88,7 @@ func (e *tables) chargeOrder(order *jorvikv1.Order) {
 		e.coupons[order.CouponCode].RedeemedByOrderId = order.OrderId
 	}
 	if isHeldOrCaptured(order) {
-		e.accounts[order.ShopperId].Balance -= order.Amount - order.RefundedAmount
+		e.accounts[order.ShopperId].Balance -= order.Amount - order.RefundedAmount - order.ReleasedAmount
 	}
 	for _, line := range order.Lines {
 		e.items[line.ItemId].Stock -= countKeptUnits(order, line)
@@ -90,15 +99,20 @@ func isHeldOrCaptured(order *jorvikv1.Order) bool {
 	return order.State == jorvikv1.OrderState_ORDER_STATE_HELD || order.State == jorvikv1.OrderState_ORDER_STATE_CAPTURED
 }
 
-// countKeptUnits returns the units of line that no cancellation, expiry or refund has returned.
+// countKeptUnits returns the units of line that no cancellation, expiry, release or refund has returned.
 func countKeptUnits(order *jorvikv1.Order, line *jorvikv1.OrderLine) int64 {
 	if !isHeldOrCaptured(order) {
 		return 0
 	}
-	for _, returned := range order.ReturnedLines {
+	return line.Quantity - countReturnedUnits(order, line)
+}
+
+// countReturnedUnits returns the units of line that refunds and releases have returned.
+func countReturnedUnits(order *jorvikv1.Order, line *jorvikv1.OrderLine) (count int64) {
+	for _, returned := range slices.Concat(order.ReturnedLines, order.ReleasedLines) {
 		if returned.ItemId == line.ItemId {
-			return line.Quantity - returned.Quantity
+			count += returned.Quantity
 		}
 	}
-	return line.Quantity
+	return count
 }

@@ -36,6 +36,11 @@ func TestVersion3KilledCluster(t *testing.T) {
 	checkKilledCluster(t, "testdata/version3-cluster.tar.zst")
 }
 
+// Commit c7968569 wrote the archive.
+func TestVersion4KilledCluster(t *testing.T) {
+	checkKilledCluster(t, "testdata/version4-cluster.tar.zst")
+}
+
 func lockFixturePorts(t *testing.T) {
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
 		listener, err := net.Listen("tcp", freeport.GetAddress(fixtureLockPort).String())
@@ -92,6 +97,7 @@ func checkKilledCluster(t *testing.T, path string) {
 	c.checkOutcomes(calls)
 	expected := computeTables(calls)
 	c.checkTables(expected)
+	c.checkLedgerReasons(calls)
 	c.checkPurchaseCounters(expected)
 	c.checkAudit()
 }
@@ -128,6 +134,11 @@ func (c *processCluster) repeatCalls(calls []*recordedCall) []*recordedCall {
 	var group errgroup.Group
 	group.SetLimit(concurrency)
 	for index, call := range calls {
+		// An extension has no request ID, so the result of its repeat depends on the date.
+		if _, isExtension := call.request.(*jorvikv1.ExtendHoldRequest); isExtension {
+			answeredCalls[index] = call
+			continue
+		}
 		group.Go(func() error {
 			repeated := c.repeatCall(call)
 			if !call.isAnswered() {
@@ -155,6 +166,22 @@ func (c *processCluster) waitUntilOverdueHoldsExpire() {
 			require.False(collect, isOverdue, "order %s has not expired", order.OrderId)
 		}
 	}, waitTimeout, pollInterval)
+}
+
+// checkLedgerReasons requires that exactly the successful calls with a reason have an entry with that reason.
+func (c *processCluster) checkLedgerReasons(calls []*recordedCall) {
+	expected, actual := map[string]uint64{}, map[string]uint64{}
+	for _, call := range calls {
+		if request, ok := call.request.(interface{ GetReason() string }); ok && request.GetReason() != "" && call.getCommitTS() != 0 {
+			expected[request.GetReason()] = call.getCommitTS()
+		}
+	}
+	for _, entry := range c.readLedger() {
+		if entry.Reason != "" {
+			actual[entry.Reason] = entry.CommitTs
+		}
+	}
+	require.Equal(c.t, expected, actual)
 }
 
 // checkPurchaseCounters checks each shopper's units of limitedItemID. No order of that item has a hold timeout.

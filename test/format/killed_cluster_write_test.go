@@ -61,6 +61,7 @@ func TestWriteKilledCluster(t *testing.T) {
 	}, grpc.WithUnaryInterceptor(recorder.interceptCall))
 	w := workload{jorvikv1.NewOrderServiceClient(c.connection), jorvikv1.NewCatalogServiceClient(c.connection)}
 	w.createCatalog(t)
+	w.applyCorrections(t, "checkpointed")
 
 	ctx, cancel := context.WithCancel(t.Context())
 	var startedCount atomic.Uint64
@@ -90,6 +91,7 @@ func TestWriteKilledCluster(t *testing.T) {
 		require.NoError(collect, err)
 		require.GreaterOrEqual(collect, len(checkpoints), len(c.Servers())*len(status.Shards))
 	})
+	w.applyCorrections(t, "logged")
 	minSessionCount := startedCount.Load() + finalSessionCount
 	startWorkers(concurrency)
 	waitForStatus(func(collect *assert.CollectT, status *jorvikv1.GetStatusResponse) {
@@ -177,6 +179,36 @@ func (w workload) createCatalog(t *testing.T) {
 	}
 }
 
+// applyCorrections leaves a revoked coupon, a blocked account, a shortfall and an extended hold, all named id,
+// and the rejection that each of the first three causes.
+func (w workload) applyCorrections(t *testing.T, id string) {
+	placeOrder := func(orderID, shopperID, itemID, couponCode string, holdTimeoutMs uint32) {
+		sendUntilAnswered(t, w.orders.PlaceOrder, &jorvikv1.PlaceOrderRequest{
+			OrderId: id + "-" + orderID, ShopperId: shopperID, CouponCode: couponCode, IsFree: true, HoldTimeoutMs: holdTimeoutMs,
+			Lines: []*jorvikv1.OrderLine{{ItemId: itemID, Quantity: 5}},
+		})
+	}
+	shopperID := formatID("shopper", 0)
+	sendUntilAnswered(t, w.catalog.CreateItems, &jorvikv1.CreateItemsRequest{Items: []*jorvikv1.Item{{ItemId: id, Stock: 6}}})
+	sendUntilAnswered(t, w.catalog.CreateAccounts, &jorvikv1.CreateAccountsRequest{Accounts: []*jorvikv1.Account{{ShopperId: id, Balance: 1}}})
+	sendUntilAnswered(t, w.catalog.CreateCoupons, &jorvikv1.CreateCouponsRequest{CouponCodes: []string{id}})
+	placeOrder("excess", id, id, "", 0)
+	placeOrder("extended", id, "open", "", 60_000)
+	sendUntilAnswered(t, w.orders.ExtendHold, &jorvikv1.ExtendHoldRequest{
+		OrderId: id + "-extended", ExpiresAt: timestamppb.New(time.Now().AddDate(0, 0, 40).Truncate(time.Second)),
+	})
+	sendUntilAnswered(t, w.catalog.RevokeCoupons, &jorvikv1.RevokeCouponsRequest{CouponCodes: []string{id}})
+	sendUntilAnswered(t, w.catalog.SetAccountsBlocked, &jorvikv1.SetAccountsBlockedRequest{
+		RequestId: id + "-block", ShopperIds: []string{id}, Blocked: true, Reason: id + " block",
+	})
+	sendUntilAnswered(t, w.catalog.AdjustStock, &jorvikv1.AdjustStockRequest{
+		RequestId: id + "-recount", ItemId: id, Delta: -4, AllowShortfall: true, Reason: id + " recount",
+	})
+	placeOrder("revoked", shopperID, "open", id, 0)
+	placeOrder("blocked", id, "open", "", 0)
+	placeOrder("short", shopperID, id, "", 0)
+}
+
 func sendUntilAnswered[Request, Response any](
 	t *testing.T, send func(context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
 ) {
@@ -198,7 +230,7 @@ func (w workload) runSession(ctx context.Context, index uint64) {
 		itemID := formatID("item", random.Uint64N(catalogSize+10))
 		_, _ = w.catalog.AdjustStock(ctx, &jorvikv1.AdjustStockRequest{RequestId: requestID, ItemId: itemID, Delta: delta})
 	case 1:
-		adjustment := &jorvikv1.AdjustBalanceRequest{RequestId: requestID, ShopperId: request.ShopperId, Delta: delta}
+		adjustment := &jorvikv1.AdjustBalanceRequest{RequestId: requestID, ShopperId: request.ShopperId, Delta: delta, Reason: requestID}
 		_, _ = w.catalog.AdjustBalance(ctx, adjustment)
 	case 2:
 		_, _ = w.orders.ResolveOrder(ctx, &jorvikv1.ResolveOrderRequest{OrderId: request.OrderId})
@@ -210,8 +242,17 @@ func (w workload) runSession(ctx context.Context, index uint64) {
 	}
 }
 
-// settleOrder leaves half of the orders held. It cancels the others, or captures and perhaps refunds them.
+// settleOrder releases a part of some orders, and leaves half of all held. It cancels the others, or captures and perhaps refunds them.
 func (w workload) settleOrder(ctx context.Context, order *jorvikv1.PlaceOrderRequest, requestID string, random *rand.Rand) {
+	if line := order.Lines[0]; line.Quantity > 1 && random.IntN(4) == 0 {
+		_, err := w.orders.ReleaseOrder(ctx, &jorvikv1.ReleaseOrderRequest{
+			RequestId: requestID, OrderId: order.OrderId, Amount: 3, Reason: "release " + requestID,
+			ReturnedLines: []*jorvikv1.ReturnedLine{{ItemId: line.ItemId, Quantity: 1}},
+		})
+		if err != nil {
+			return
+		}
+	}
 	choice := random.IntN(10)
 	if choice < 5 {
 		return
@@ -244,6 +285,13 @@ func newRandomOrder(index uint64, random *rand.Rand) *jorvikv1.PlaceOrderRequest
 	for _, itemIndex := range random.Perm(catalogSize)[:lineCount] {
 		line := &jorvikv1.OrderLine{ItemId: formatID("item", uint64(itemIndex)), Quantity: 1 + random.Int64N(3)}
 		request.Lines = append(request.Lines, line)
+	}
+	if index%5 == 0 {
+		request.Metadata = map[string]string{"channel": "app", "note": formatID("note", index)}
+		for _, line := range request.Lines {
+			line.Amount = new(int64)
+		}
+		*request.Lines[0].Amount = request.Amount
 	}
 	if random.IntN(3) == 0 { // Some of these coupons are redeemed or absent.
 		request.CouponCode = formatID("coupon", random.Uint64N(catalogCouponCount*11/10))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"fmt"
 	"iter"
 	"os"
 	"path/filepath"
@@ -106,12 +107,15 @@ type tables struct {
 	items    map[string]*jorvikv1.Item
 	accounts map[string]*jorvikv1.Account
 	coupons  map[string]*jorvikv1.Coupon
+	// ledger is filled only from an export.
+	ledger map[string]*jorvikv1.LedgerEntry
 }
 
 func newTables() *tables {
 	return &tables{
 		orders: map[string]*jorvikv1.Order{}, items: map[string]*jorvikv1.Item{},
 		accounts: map[string]*jorvikv1.Account{}, coupons: map[string]*jorvikv1.Coupon{},
+		ledger: map[string]*jorvikv1.LedgerEntry{},
 	}
 }
 
@@ -129,6 +133,14 @@ func (c *processCluster) readTables() *tables {
 		accounts: collectRows(c.t, c.store.ListAccounts(ctx, ts), (*jorvikv1.Account).GetShopperId),
 		coupons:  collectRows(c.t, c.store.ListCoupons(ctx, ts), (*jorvikv1.Coupon).GetCouponCode),
 	}
+}
+
+func (c *processCluster) readLedger() map[string]*jorvikv1.LedgerEntry {
+	return collectRows(c.t, c.store.ListLedgerEntries(c.t.Context(), 0, client.LedgerFilter{}), getLedgerEntryID)
+}
+
+func getLedgerEntryID(entry *jorvikv1.LedgerEntry) string {
+	return fmt.Sprint(entry.Kind, "/", entry.RequestId, "/", entry.ShopperId, "/", entry.ItemId)
 }
 
 func collectRows[Row any](t *testing.T, rows iter.Seq2[Row, error], getID func(Row) string) map[string]Row {
@@ -153,9 +165,9 @@ func (e *tables) applyExpiries(t *testing.T, actual *tables) {
 		}
 		order.State, order.StateCommitTs = jorvikv1.OrderState_ORDER_STATE_EXPIRED, actual.orders[id].StateCommitTs
 		require.False(t, getTime(order.StateCommitTs).Before(order.ExpiresAt.AsTime()), "{%v} expired early", order)
-		e.accounts[order.ShopperId].Balance += order.Amount
+		e.accounts[order.ShopperId].Balance += order.Amount - order.ReleasedAmount
 		for _, line := range order.Lines {
-			e.items[line.ItemId].Stock += line.Quantity
+			e.items[line.ItemId].Stock += line.Quantity - countReturnedUnits(order, line)
 		}
 	}
 }
@@ -164,10 +176,17 @@ func (e *tables) applyExpiries(t *testing.T, actual *tables) {
 func (c *processCluster) checkTables(expected *tables) {
 	actual := c.readTables()
 	expected.applyExpiries(c.t, actual)
+	for _, item := range expected.items {
+		unitCount := item.Stock - item.Shortfall
+		item.Stock, item.Shortfall = max(unitCount, 0), max(-unitCount, 0)
+	}
 	requireSameRows(c.t, expected.orders, actual.orders)
 	requireSameRows(c.t, expected.items, actual.items)
 	requireSameRows(c.t, expected.accounts, actual.accounts)
 	requireSameRows(c.t, expected.coupons, actual.coupons)
+	if len(expected.ledger) > 0 {
+		requireSameRows(c.t, expected.ledger, c.readLedger())
+	}
 }
 
 func requireSameRows[Row proto.Message](t *testing.T, expected, actual map[string]Row) {
