@@ -50,10 +50,14 @@ func (m *oracleMonitor) checkTimestamps(first keyspace.Timestamp, count int, flo
 	m.issued, m.highest = slices.Insert(m.issued, index, added), max(m.highest, added.last)
 }
 
-// checkPhysicalTime fails if one wrong clock has advanced the timestamps, which would expire holds early.
+// checkPhysicalTime fails if a failover or one wrong clock has advanced the timestamps, which would expire holds early.
 func (m *oracleMonitor) checkPhysicalTime(physicalTime time.Time) {
-	// The lead is the bound's 250 ms, and 10 ms for each of a series of failovers.
-	const maxLead = 300 * time.Millisecond
+	// The requests of one round may use up the counters of a few milliseconds.
+	maxLead := 2 * time.Millisecond
+	if len(m.jumpedHosts) > 0 {
+		// A new oracle may then skip its wait for the bound, which each of a series of failovers raises by 10 ms.
+		maxLead = 300 * time.Millisecond
+	}
 	if len(m.jumpedHosts) > 1 || len(m.jumpedHosts) == 1 && m.scenario.serverCount < 3 {
 		return
 	}

@@ -40,7 +40,7 @@ var requiredPaths = []string{
 	"fast_rejection", "fast_rejection_fell_back", "fast_attempt_recovered_as_rejected", "exhausted_key_locked",
 	"fast_attempt_recovered_as_too_late", "fence_behind_fast_change", "insert_behind_fast_change",
 	"attempt_abandoned_before_batch_request", "attempt_abandoned_after_answer", "fast_attempt_recovery_abandoned",
-	"batch_recorded_for_recovery", "batch_expired_before_request", "scan_blocked_by_fast_lock", "scan_skipped_fast_lock",
+	"oracle_waited_for_previous_bound", "batch_recorded_for_recovery", "batch_expired_before_request", "scan_blocked_by_fast_lock", "scan_skipped_fast_lock",
 	"sim_split_with_fast_primary", "sim_split_with_fast_secondary",
 	"rejoin_old_disk", "recovery_membership_forced", "rejoin_newer_membership",
 	"replica_split", "replica_snapshot_installed", "replica_removed", "raftlog_write_retry",

@@ -59,7 +59,7 @@ func startLeader(m *machine) *leader {
 		l.continueObservation(m.formerLeader)
 	}
 	l.oracle = tso.NewOracle(tso.OracleConfig{
-		Runtime: config.Runtime, Network: config.Network, Group: m.group,
+		Runtime: config.Runtime, Network: config.Network, Group: m.group, Clock: m.server.clock,
 		ClusterID: uint64(l.clusterID), PreviousBound: m.state.TimestampBound, Band: m.state.TimestampBand,
 		ProposeBound: func(bound keyspace.Timestamp) { l.propose(command{TimestampBound: bound}) },
 		Records:      &m.batchRecords, MaxRecordBytes: config.MaxBatchRecordBytes, BeforeFirstRound: l.recordLoss,

@@ -59,6 +59,7 @@ type Server struct {
 	client *Client
 	host   *replica.Host
 	agent  agent
+	clock  *tso.ServerClock
 
 	machine  atomic.Pointer[machine]
 	oracle   atomic.Pointer[tso.Oracle]
@@ -76,7 +77,7 @@ type Server struct {
 func NewServer(config ServerConfig) *Server {
 	config.setDefaults()
 	s := &Server{config: config, client: config.Client, searchedAt: map[keyspace.Address]time.Duration{}}
-	s.agent.server = s
+	s.agent.server, s.clock = s, tso.NewServerClock(config.Runtime)
 	s.identity.Store(&config.ClusterIdentity)
 	s.client.locator.isServer = true
 	if s.HasJoined() {
@@ -96,7 +97,7 @@ func (s *Server) Start(host *replica.Host) {
 		}
 	})
 	s.config.Network.Handle(transport.ChannelClockRequest, func(from keyspace.Address, message []byte) {
-		s.config.Network.Send(from, transport.ChannelClockReply, tso.BuildClockReply(message, s.config.Runtime.WallTime()))
+		s.config.Network.Send(from, transport.ChannelClockReply, s.clock.BuildReply(message))
 	})
 	s.config.Network.Handle(transport.ChannelClockReply, func(from keyspace.Address, message []byte) {
 		if oracle := s.oracle.Load(); oracle != nil {

@@ -23,7 +23,7 @@ const (
 // have reached. Between readings it advances on the leader's monotonic clock.
 type majorityClock struct {
 	readings map[keyspace.Address]clockReading
-	// origin is the majority's wall time at monotonic time 0. It is valid if isKnown.
+	// origin is the majority's wall time at monotonic time 0. Until isKnown it is that of an earlier leader, or zero.
 	origin  time.Time
 	isKnown bool
 }
@@ -48,7 +48,15 @@ func (c *majorityClock) observe(member keyspace.Address, wallTime time.Time, sen
 	}
 }
 
-// update keeps the previous result while no majority of voters has a reading.
+// inherit takes the origin that a server remembers from an earlier leader, or zero. Each is a lower bound.
+func (c *majorityClock) inherit(origin time.Time) {
+	if !c.isKnown && origin.After(c.origin) {
+		c.origin = origin
+	}
+}
+
+// update keeps the previous result while no majority of voters has a reading. That result also replaces the
+// reading of each voter that has not answered this leader, so that one slow clock among the others stops no date.
 func (c *majorityClock) update(voters []keyspace.Replica) {
 	var origins []time.Time
 	for _, voter := range voters {
@@ -57,6 +65,7 @@ func (c *majorityClock) update(voters []keyspace.Replica) {
 		}
 	}
 	if majority := len(voters)/2 + 1; len(origins) >= majority {
+		origins = append(origins, slices.Repeat([]time.Time{c.origin}, len(voters)-len(origins))...)
 		slices.SortFunc(origins, time.Time.Compare)
 		c.origin, c.isKnown = origins[len(origins)-majority], true
 	}
@@ -87,7 +96,7 @@ func (o *Oracle) pollClocks() {
 			// Round strips the monotonic reading, with which comparisons would hide a jump.
 			o.clock.observe(member, o.config.Runtime.WallTime().Round(0), now, now)
 		} else {
-			o.config.Network.Send(member, transport.ChannelClockRequest, wire.AppendUint64(wire.AppendUint64(nil, o.clockSession), uint64(now)))
+			o.config.Network.Send(member, transport.ChannelClockRequest, o.buildClockRequest(now))
 		}
 	}
 	o.updateClock()
@@ -98,28 +107,37 @@ func (o *Oracle) pollClocks() {
 	o.config.Group.Loop().After(interval, o.pollClocks)
 }
 
-func (o *Oracle) updateClock() {
-	wasKnown := o.clock.isKnown
-	if o.clock.update(o.config.Group.Descriptor().ListVoters()); o.clock.isKnown && !wasKnown {
-		o.Advance()
-		o.scheduleRound()
+func (o *Oracle) buildClockRequest(now time.Duration) []byte {
+	request := wire.AppendUint64(wire.AppendUint64(nil, o.clockSession), uint64(now))
+	if !o.clock.isKnown {
+		return request
 	}
+	return appendTime(request, o.clock.origin, now)
 }
 
-// BuildClockReply returns any server's answer to a message of transport.ChannelClockRequest.
-func BuildClockReply(request []byte, wallTime time.Time) []byte {
-	return wire.AppendVarint(slices.Clip(request), wallTime.UnixMicro())
+func (o *Oracle) updateClock() {
+	wasKnown := o.clock.isKnown
+	if o.clock.update(o.config.Group.Descriptor().ListVoters()); !o.clock.isKnown {
+		return
+	}
+	o.config.Clock.setMajorityOrigin(o.clock.origin)
+	if !wasKnown {
+		o.Advance()
+		o.scheduleServing()
+	}
 }
 
 // HandleClockReply receives a message of transport.ChannelClockReply. It is safe for concurrent use.
 func (o *Oracle) HandleClockReply(from keyspace.Address, message []byte) {
 	reader, receivedAt := wire.NewReader(message), o.config.Runtime.Now()
 	session, sentAt, wallTime := reader.Uint64(), time.Duration(reader.Uint64()), time.UnixMicro(reader.Varint())
+	majorityOrigin := readOrigin(&reader, receivedAt)
 	if reader.Err() != nil || session != o.clockSession || receivedAt-sentAt > maxClockRoundTrip {
 		return
 	}
 	o.config.Group.Loop().Post(func() {
 		if !o.isStopped {
+			o.clock.inherit(majorityOrigin)
 			o.clock.observe(from, wallTime, sentAt, receivedAt)
 			o.updateClock()
 		}

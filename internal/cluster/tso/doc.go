@@ -13,5 +13,6 @@
 //   - Exactly the IDs at or below the last committed expiry have expired (S25).
 //
 // A timestamp's physical part follows the highest time that a majority of the voters'
-// clocks have reached, so no single wrong clock can advance it. Order never depends on a clock.
+// clocks have reached, so no single wrong clock can advance it. A new term waits until that
+// time has reached the previous bound. Order never depends on a clock.
 package tso

@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/jorvik-market/jorvik/internal/base/coverage"
 	"github.com/jorvik-market/jorvik/internal/base/flow"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/loop"
@@ -18,11 +19,15 @@ const (
 	// more than a thousand years of timestamps before an overflow.
 	MaxTimestamp keyspace.Timestamp = 1 << 62
 
-	// clockWindow is the bound's lead over the clock. A failover moves timestamps ahead by up to this much.
-	clockWindow = 250 << keyspace.LogicalBits
+	// clockWindow is the bound's lead over the clock, and so the longest that the next leader waits
+	// for synchronized clocks. A busy oracle logs two bounds in each window.
+	clockWindow = 20 << keyspace.LogicalBits
 	// countWindow is the bound's lead over timestamps that are ahead of the clock.
 	// It is small so that repeated failovers do not add up to a large lead.
 	countWindow = 10 << keyspace.LogicalBits
+	// maxHandoverWait leaves room for skewed clocks. A bound that leads by more follows a jump of the clocks
+	// or a restore, and the wait for it could take years.
+	maxHandoverWait = 250 * time.Millisecond
 
 	// minRoundInterval spaces the rounds that overlap. Each costs packets to and from every
 	// follower, and one per request would saturate the leader's node.
@@ -33,6 +38,8 @@ const (
 	// maxQueuedCount bounds the requests and their batch queries together.
 	maxQueuedCount = 1 << 17
 )
+
+var pathHandoverWait = coverage.NewPath("oracle_waited_for_previous_bound")
 
 var issuedTimestamps = metrics.Server.NewCounter(prometheus.CounterOpts{
 	Name: "jorvik_oracle_timestamps_total", Help: "Timestamps issued by this process.",
@@ -52,6 +59,8 @@ type OracleConfig struct {
 	Network   transport.Network
 	Group     Group
 	ClusterID uint64
+	// Clock is the one that answers this server's clock requests.
+	Clock *ServerClock
 	// PreviousBound is the highest bound that any earlier term committed.
 	PreviousBound keyspace.Timestamp
 	// Band holds the first keyspace.MaxBandCount timestamps of every request.
@@ -71,6 +80,8 @@ type OracleConfig struct {
 type Oracle struct {
 	config    OracleConfig
 	isStopped bool
+	// isAwaitingBound is set while the clock has yet to reach PreviousBound.
+	isAwaitingBound bool
 	// next is the lowest unissued timestamp. It never exceeds proposedBound.
 	next, proposedBound keyspace.Timestamp
 	clock               majorityClock
@@ -97,7 +108,7 @@ type queuedRequest struct {
 	first keyspace.Timestamp // Set by its round.
 }
 
-// NewOracle starts a leadership's oracle. It answers once a majority of the voters' clocks are known.
+// NewOracle starts a leadership's oracle. It answers once a majority of the voters' clocks have reached config.PreviousBound.
 func NewOracle(config OracleConfig) *Oracle {
 	o := &Oracle{
 		config:        config,
@@ -109,8 +120,24 @@ func NewOracle(config OracleConfig) *Oracle {
 		gatewayPacer:  newPacer(gatewayRequestBudget),
 		serverPacer:   newPacer(serverRequestBudget),
 	}
+	o.clock.inherit(config.Clock.getMajorityOrigin())
 	o.pollClocks()
 	return o
+}
+
+// scheduleServing delays the first round until its timestamps are not dated ahead of the clock, which has just become known.
+func (o *Oracle) scheduleServing() {
+	lead := o.next.Time().Sub(o.clock.origin.Add(o.config.Runtime.Now()))
+	if lead <= 0 || lead > maxHandoverWait {
+		o.scheduleRound()
+		return
+	}
+	pathHandoverWait.Record()
+	o.isAwaitingBound = true
+	o.config.Group.Loop().After(lead, func() {
+		o.isAwaitingBound = false
+		o.scheduleRound()
+	})
 }
 
 // Stop ends the leadership. Unanswered requests are dropped; clients resend them.
@@ -126,6 +153,7 @@ func (o *Oracle) Advance() keyspace.Timestamp {
 }
 
 // Issue returns a timestamp, which may be used once a Group.Confirm that follows has completed.
+// Before the first round its date may be ahead of the clock, so it must date no commit or snapshot.
 func (o *Oracle) Issue() keyspace.Timestamp { return o.allocate(1) }
 
 // AdvanceAbove makes later timestamps exceed floor, which is below MaxTimestamp.
@@ -166,7 +194,7 @@ func (o *Oracle) scheduleRound() {
 	now := o.config.Runtime.Now()
 	if delay := o.lastRoundAt + o.getRoundInterval(now) - now; delay > 0 && o.openRoundCount > 0 {
 		o.roundTimer = o.config.Group.Loop().After(delay, o.scheduleRound)
-	} else if !o.isStopped && o.clock.isKnown {
+	} else if !o.isStopped && o.clock.isKnown && !o.isAwaitingBound {
 		o.startRound()
 	}
 }

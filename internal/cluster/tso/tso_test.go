@@ -28,6 +28,7 @@ type fixture struct {
 	// followers are the other two voters, which only answer clock requests.
 	followers [2]*simenv.Host
 	loop      loop.Loop
+	clock     *ServerClock
 	oracle    *Oracle
 	client    *Client
 
@@ -51,14 +52,15 @@ func newFixture(t *testing.T, seed uint64, conditions simenv.NetworkConditions) 
 	f := &fixture{Simulator: simenv.New(seed, simenv.Config{Network: conditions}), t: t, hasQuorum: true, roundLatency: time.Millisecond}
 	f.host = f.AddHost("oracle")
 	process := f.host.Start()
-	f.loop = process.NewLoop("group")
+	f.loop, f.clock = process.NewLoop("group"), NewServerClock(process)
 	process.Handle(transport.ChannelOracleRequest, func(from keyspace.Address, message []byte) { f.oracle.HandleRequest(from, message) })
 	process.Handle(transport.ChannelClockReply, func(from keyspace.Address, message []byte) { f.oracle.HandleClockReply(from, message) })
 	for index, address := range []keyspace.Address{"follower-1", "follower-2"} {
 		f.followers[index] = f.AddHost(address)
 		follower := f.followers[index].Start()
+		clock := NewServerClock(follower)
 		follower.Handle(transport.ChannelClockRequest, func(from keyspace.Address, message []byte) {
-			follower.Send(from, transport.ChannelClockReply, BuildClockReply(message, follower.WallTime()))
+			follower.Send(from, transport.ChannelClockReply, clock.BuildReply(message))
 		})
 	}
 	f.startTerm()
@@ -77,7 +79,7 @@ func (f *fixture) startTerm() {
 	f.oracle = NewOracle(OracleConfig{
 		Runtime: f.host.Process(), Network: f.host.Process(), Group: f, ClusterID: testClusterID, PreviousBound: f.committedBound,
 		ProposeBound: func(bound keyspace.Timestamp) { f.proposedBound, f.proposalCount = bound, f.proposalCount+1 },
-		Records:      &f.records, MaxRecordBytes: testRecordBytes,
+		Records:      &f.records, MaxRecordBytes: testRecordBytes, Clock: f.clock,
 	})
 }
 

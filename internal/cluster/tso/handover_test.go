@@ -1,0 +1,75 @@
+package tso
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
+)
+
+func TestNoDateIsAheadOfTheClocksAfterAHandover(t *testing.T) {
+	for seed := range uint64(10) {
+		f := newFixture(t, seed, simenv.NetworkConditions{MaxDelay: time.Millisecond})
+		requireNotAhead := func(timestamp keyspace.Timestamp) {
+			require.False(t, timestamp.Time().After(f.GetTrueTime()), "seed %d: %v was issued by %v", seed, timestamp.Time(), f.GetTrueTime())
+		}
+		for range 300 {
+			if f.DrawBool(0.2) { // Some terms end during their wait.
+				f.startTerm()
+			}
+			f.startCall(1, requireNotAhead)
+			f.startBatchCall(f.highestTS+1, false, requireNotAhead)
+			f.RunFor(f.DrawDuration(0, 10*time.Millisecond))
+		}
+		f.waitForCalls()
+	}
+}
+
+// The durations are simulated.
+func TestHandoverPausesTimestampsForAtMostTheWindow(t *testing.T) {
+	for name, clockJump := range map[string]time.Duration{"synchronized clocks": 0, "timestamps far ahead": -time.Hour} {
+		f := newFixture(t, 1, simenv.NetworkConditions{})
+		f.getTimestamp()
+		for _, voter := range f.listVoters() {
+			voter.JumpClock(clockJump)
+		}
+		f.startTerm()
+		startedAt := f.Now()
+		f.getTimestamp()
+		require.Less(t, f.Now()-startedAt, 25*time.Millisecond, name)
+	}
+}
+
+func TestDatesAdvanceBesideASilentVoterAndOneWrongClock(t *testing.T) {
+	for _, isLeaderRestarted := range []bool{false, true} {
+		for _, index := range []int{0, 2} {
+			for _, delta := range []time.Duration{year, -time.Second, -year} {
+				f := newFixture(t, 1, simenv.NetworkConditions{})
+				f.requireOffset(0)
+				f.followers[0].Kill()
+				f.listVoters()[index].JumpClock(delta)
+				for range 3 {
+					f.RunFor(time.Second)
+					if isLeaderRestarted {
+						f.clock = NewServerClock(f.host.Process())
+					}
+					f.startTerm()
+					f.requireOffset(0)
+				}
+			}
+		}
+	}
+}
+
+func TestInheritedTimeYieldsToClocksThatAgree(t *testing.T) {
+	f := newFixture(t, 1, simenv.NetworkConditions{})
+	f.requireOffset(0)
+	f.followers[0].Kill()
+	f.host.JumpClock(time.Hour)
+	f.followers[1].JumpClock(time.Hour)
+	f.startTerm()
+	f.requireOffset(time.Hour)
+}
