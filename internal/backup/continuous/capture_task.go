@@ -1,12 +1,13 @@
 package continuous
 
 import (
+	"context"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"filippo.io/age"
+	"google.golang.org/grpc/codes"
 
 	"github.com/jorvik-market/jorvik/internal/backup/archive"
 	"github.com/jorvik-market/jorvik/internal/backup/objectstore"
@@ -20,6 +21,9 @@ const (
 	sealPollInterval = 50 * time.Millisecond
 	openTimeout      = time.Second
 	maxUploadCount   = 3
+	// These bound the retries of one write, which keep its name.
+	minWriteRetryCount    = 2
+	maxWriteRetryDuration = time.Minute
 	// A full object takes stepsPerObject steps to read, of a few milliseconds each.
 	stepsPerObject = 8
 	// recordMargin exceeds the size of most records.
@@ -35,7 +39,9 @@ type captureTask struct {
 	task      *hostedTask
 	store     objectstore.Store
 	recipient age.Recipient
-	checkID   func() error
+	// writtenAt is the time of the last successful write, and startedAt until then.
+	startedAt, writtenAt time.Duration
+	hasWritten           bool
 
 	reader                            *mvcc.ChangeReader
 	isStoreFinished, isBufferFinished bool
@@ -46,10 +52,11 @@ type captureTask struct {
 }
 
 func startCaptureTask(s *Service, t *hostedTask, store objectstore.Store, done func(*taskResult, error)) {
-	c := &captureTask{service: s, task: t, store: store}
-	c.checkID = sync.OnceValue(func() error { return archive.CheckID(t.lifetime.ctx, store, t.Destination.BackupID) })
+	c := &captureTask{service: s, task: t, store: store, startedAt: s.Runtime.Now(), writtenAt: s.Runtime.Now()}
 	c.pipeline = pipeline{ctx: t.lifetime.ctx, produce: c.startStep, maxOpenCount: maxUploadCount, done: func(err error) {
-		c.reader.Close()
+		if c.reader.Close(); err != nil && c.hasWritten {
+			c.deleteObjects()
+		}
 		done(c.buildResult(), err)
 	}}
 	if t.Destination.Recipient != "" {
@@ -161,22 +168,55 @@ func (c *captureTask) finishObject(isSorted bool) {
 			done(err)
 			return
 		}
-		c.service.runInBackground(func() error { return c.writeObject(name, stored, buffer) }, done)
+		c.writeObject(name, stored, buffer, 0, done)
 	})
 }
 
-// writeObject keeps buffer after an error, because the store may still be reading it.
-func (c *captureTask) writeObject(name string, stored []byte, buffer *archive.Buffer) error {
-	err := c.checkID()
-	if err == nil {
-		err = c.store.Put(c.ctx, name, stored)
+// writeObject keeps buffer after a failure, because the store may still be reading it.
+func (c *captureTask) writeObject(name string, stored []byte, buffer *archive.Buffer, failureCount int, done func(error)) {
+	s := c.service
+	s.runTimedRequest(c.task, c.task.Timeout<<min(failureCount, 3), func(ctx context.Context) error {
+		if err := archive.CheckID(ctx, c.store, c.task.Destination.BackupID); err != nil {
+			return err
+		}
+		return c.store.Put(ctx, name, stored)
+	}, func(err error) {
+		switch {
+		case err == nil:
+			c.writtenAt, c.hasWritten = s.Runtime.Now(), true
+			if writtenBytes.Add(float64(len(stored))); failureCount == 0 {
+				buffer.Release()
+			}
+			done(nil)
+		case c.isWorthRetrying(err, failureCount):
+			s.retry(failureCount, func() { c.writeObject(name, stored, buffer, failureCount+1, done) })
+		default:
+			done(err)
+		}
+	})
+}
+
+// isWorthRetrying lets a task wait for as long as it would take to repeat its writes on another replica.
+func (c *captureTask) isWorthRetrying(err error, failureCount int) bool {
+	if c.err != nil || c.ctx.Err() != nil {
+		return false
 	}
-	if err != nil {
-		return prefixError(c.task.Destination.URL, err)
+	return failureCount < minWriteRetryCount && getErrorCode(err) != codes.DeadlineExceeded ||
+		c.service.Runtime.Now()-c.writtenAt < min(c.writtenAt-c.startedAt, maxWriteRetryDuration)
+}
+
+// deleteObjects frees the space of a failed task, whose objects no manifest can list. A server may lack the permission.
+func (c *captureTask) deleteObjects() {
+	s, store := c.service, c.store
+	var names []string
+	for _, object := range c.objects {
+		names = append(names, object.Name)
 	}
-	writtenBytes.Add(float64(len(stored)))
-	buffer.Release()
-	return nil
+	s.runInBackground(func() error { return store.Delete(s.ctx, names) }, func(err error) {
+		if err != nil {
+			s.Logger.Info("the objects of a failed backup task remain until a prune", "count", len(names), "error", err)
+		}
+	})
 }
 
 func (c *captureTask) buildResult() *taskResult {

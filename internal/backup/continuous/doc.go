@@ -11,6 +11,8 @@
 //	window_job.go    one window: seal each range, capture it, write the manifest
 //	restore_job.go   one restore: plan, claim, dispatch, open
 //	tasks.go         the tasks' messages, queues and polls
+//	dispatcher.go    which server gets a task of a backup, and with which timeout
+//	manifest_task.go the check of a window's objects, and the write of its manifest
 //	capture_task.go  one range of a window, in steps that pacer.go spreads
 //	restore_task.go  one range of a restore
 //

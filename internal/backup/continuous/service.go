@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/jorvik-market/jorvik/internal/backup/objectstore"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
@@ -45,6 +48,7 @@ type Shards interface {
 // Config holds the dependencies of a Service.
 type Config struct {
 	Settings
+	Address     keyspace.Address
 	Runtime     loop.Runtime
 	Logger      *slog.Logger
 	Coordinator *txn.Coordinator
@@ -64,6 +68,7 @@ type Service struct {
 	// coordinator is nil unless the server leads the metadata group.
 	coordinator *coordinator
 	taskTable
+	dispatcher dispatcher
 	// store is that of storeURL, or nil.
 	store    objectstore.Store
 	storeURL string
@@ -80,10 +85,11 @@ func NewService(config Config) *Service {
 	config.ObjectBytes = cmp.Or(config.ObjectBytes, int(min(max(config.MemoryBudget/512, 256<<10), 8<<20)))
 	tracker := &restore.Tracker{Coordinator: config.Coordinator, Metadata: config.Metadata}
 	return &Service{
-		Config:    config,
-		scope:     scope{loop: config.Runtime.NewLoop("backup"), ctx: context.Background()}.derive(),
-		restorer:  &restore.Restorer{Tracker: tracker, Runtime: config.Runtime},
-		taskTable: taskTable{tasks: map[taskID]*hostedTask{}},
+		Config:     config,
+		scope:      scope{loop: config.Runtime.NewLoop("backup"), ctx: context.Background()}.derive(),
+		restorer:   &restore.Restorer{Tracker: tracker, Runtime: config.Runtime},
+		taskTable:  taskTable{tasks: map[taskID]*hostedTask{}},
+		dispatcher: dispatcher{failedAt: map[keyspace.Address]time.Duration{}},
 	}
 }
 
@@ -147,13 +153,39 @@ func (s *Service) useStore(within scope, url string, work func(context.Context, 
 		if err != nil {
 			return err
 		}
-		return work(within.ctx, store)
+		ctx, release := objectstore.Pin(within.ctx)
+		defer release()
+		return work(ctx, store)
 	}, func(err error) {
 		if err != nil {
 			s.discardStore()
 			err = prefixError(url, err)
 		}
 		done(err)
+	})
+}
+
+// runTimedRequest runs work for t, in one directory. After timeout it interrupts work, and gives DEADLINE_EXCEEDED.
+func (s *Service) runTimedRequest(t *hostedTask, timeout time.Duration, work func(context.Context) error, done func(error)) {
+	startedAt := s.Runtime.Now()
+	ctx, cancel := context.WithCancelCause(t.lifetime.ctx)
+	timer := s.after(timeout, func() { cancel(objectstore.ErrTimeout) })
+	s.runInBackground(func() error {
+		ctx, release := objectstore.Pin(ctx)
+		defer release()
+		return work(ctx)
+	}, func(err error) {
+		timer.Stop()
+		cancel(nil)
+		if err == nil {
+			t.longestRequest = max(t.longestRequest, s.Runtime.Now()-startedAt)
+			done(nil)
+			return
+		}
+		if errors.Is(err, objectstore.ErrTimeout) {
+			err = status.Error(codes.DeadlineExceeded, err.Error())
+		}
+		done(prefixError(t.Destination.URL, err))
 	})
 }
 

@@ -3,6 +3,8 @@ package continuous
 import (
 	"time"
 
+	"google.golang.org/grpc/codes"
+
 	"github.com/jorvik-market/jorvik/internal/backup/archive"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/orders/restore"
@@ -25,26 +27,32 @@ const (
 	kindChanges taskKind = iota
 	kindBase
 	kindRestore
+	kindManifest
 	kindCount
 )
 
 // maxRunningCounts bounds the tasks of each kind on one server, and with them its memory.
-var maxRunningCounts = [kindCount]int{kindChanges: 4, kindBase: 2, kindRestore: 4}
+var maxRunningCounts = [kindCount]int{kindChanges: 4, kindBase: 2, kindRestore: 4, kindManifest: 4}
 
-// task asks a server to capture Window, or to restore the snapshot at its UntilTS. Each poll repeats it.
+// task asks a server to capture Window, to restore the snapshot at its UntilTS, or to write Manifest. Each poll repeats it.
 type task struct {
 	ID          taskID
 	Destination destination
 	Keys        keyspace.Range
 	Window      archive.Window
-	IsRestore   bool   `json:",omitzero"`
-	Identity    string `json:",omitzero"`
+	IsRestore   bool              `json:",omitzero"`
+	Identity    string            `json:",omitzero"`
+	Manifest    *archive.Manifest `json:",omitzero"`
+	// Timeout bounds the write of one object. A restore has none.
+	Timeout time.Duration `json:",omitzero"`
 }
 
 func (t *task) getKind() taskKind {
 	switch {
 	case t.IsRestore:
 		return kindRestore
+	case t.Manifest != nil:
+		return kindManifest
 	case t.Window.IsBase():
 		return kindBase
 	}
@@ -55,15 +63,27 @@ func (t *task) getKind() taskKind {
 type taskResult struct {
 	restore.RangeReceipt
 	Objects []archive.Object `json:",omitzero"`
+	// MissingNames are the objects for lack of which the task has not written its manifest.
+	MissingNames []string `json:",omitzero"`
+	// LongestRequest is the duration of the slowest write.
+	LongestRequest time.Duration `json:",omitzero"`
 }
 
 // runTask has the server at address run sent, and waits for its end. The error names the server.
 func (s *Service) runTask(within scope, address keyspace.Address, sent task, done func(*taskResult, error)) {
 	sent.ID = taskID(s.Runtime.Uint64())
-	encoded := encodeJSON(sent)
+	var send func(respond func(*taskResult, error))
+	if address == s.Address { // The manifest of a base may exceed the size of a message.
+		send = func(respond func(*taskResult, error)) { s.pollTask(sent, respond) }
+	} else {
+		encoded := encodeJSON(sent)
+		send = func(respond func(*taskResult, error)) {
+			s.Metadata.SendBackupTask(address, encoded, pollTimeout, newReceiver(respond))
+		}
+	}
 	var poll func()
 	poll = func() {
-		s.Metadata.SendBackupTask(address, encoded, pollTimeout, bindResult(within, newReceiver(func(result *taskResult, err error) {
+		send(bindResult(within, func(result *taskResult, err error) {
 			switch {
 			case err != nil:
 				done(nil, prefixError("server "+address, err))
@@ -72,7 +92,7 @@ func (s *Service) runTask(within scope, address keyspace.Address, sent task, don
 			default:
 				done(result, nil)
 			}
-		})))
+		}))
 	}
 	poll()
 }
@@ -92,9 +112,10 @@ type hostedTask struct {
 	task
 	longPoll[taskResult]
 	// lifetime interrupts the task's requests. Its callbacks still run, so that it releases what it holds.
-	lifetime scope
-	result   *taskResult
-	err      error
+	lifetime       scope
+	result         *taskResult
+	err            error
+	longestRequest time.Duration
 }
 
 func (s *Service) pollTask(request task, respond func(*taskResult, error)) {
@@ -134,6 +155,11 @@ func (s *Service) startTask(t *hostedTask) {
 		if t.result, t.err = result, err; err != nil {
 			t.result = nil
 			s.discardStore()
+		} else {
+			result.LongestRequest = t.longestRequest
+		}
+		if getErrorCode(err) == codes.DeadlineExceeded {
+			s.failQueuedTasks(t.getKind(), err)
 		}
 		t.answer(t.result, t.err)
 		s.runningCounts[t.getKind()]--
@@ -144,7 +170,18 @@ func (s *Service) startTask(t *hostedTask) {
 		finish(nil, err)
 	case t.IsRestore:
 		startRestoreTask(s, t, retryingStore{store}, finish)
+	case t.Manifest != nil:
+		startManifestTask(s, t, store, finish)
 	default:
 		startCaptureTask(s, t, store, finish)
 	}
+}
+
+// failQueuedTasks follows a timeout, for which each of them would otherwise wait in turn.
+func (s *Service) failQueuedTasks(kind taskKind, err error) {
+	for _, t := range s.queues[kind] {
+		t.err = err
+		t.answer(nil, err)
+	}
+	s.queues[kind] = nil
 }

@@ -1,12 +1,10 @@
 package continuous
 
 import (
-	"context"
 	"fmt"
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/backup/archive"
-	"github.com/jorvik-market/jorvik/internal/backup/objectstore"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 )
@@ -17,9 +15,20 @@ type windowJob struct {
 	rounds   *rounds
 	manifest archive.Manifest
 	health   *jobHealth
-	// openRangeCount counts the ranges whose objects the manifest lacks.
+	// openRangeCount counts the ranges without a capture.
 	openRangeCount int
-	done           func([]archive.Object)
+	// captures are the finished tasks.
+	captures []capture
+	// repeatCount counts the manifests whose objects were incomplete.
+	repeatCount int
+	done        func([]archive.Object)
+}
+
+// capture holds all changes of the window in keys.
+type capture struct {
+	keys    keyspace.Range
+	address keyspace.Address
+	objects []archive.Object
 }
 
 func (r *rounds) runWindowJob(window archive.Window, health *jobHealth, done func([]archive.Object)) {
@@ -58,20 +67,20 @@ func (j *windowJob) startRange(keys keyspace.Range, failureCount int) {
 				retry(fmt.Errorf("shard %d: %w", route.ID, err))
 				return
 			}
-			j.captureRange(keys, selectReplica(layout, route, failureCount), retry)
+			j.captureRange(keys, listReplicas(layout, route), retry)
 		}))
 	})
 }
 
-func (j *windowJob) captureRange(keys keyspace.Range, address keyspace.Address, retry func(error)) {
-	capture := task{Destination: j.rounds.record.destination, Keys: keys, Window: j.manifest.Window}
-	j.rounds.service.runTask(j.scope, address, capture, func(result *taskResult, err error) {
+func (j *windowJob) captureRange(keys keyspace.Range, replicas []keyspace.Address, retry func(error)) {
+	sent := task{Destination: j.rounds.record.destination, Keys: keys, Window: j.manifest.Window}
+	j.rounds.service.dispatchTask(j.scope, replicas, sent, func(address keyspace.Address, result *taskResult, err error) {
 		if err != nil {
 			retry(err)
 			return
 		}
 		j.health.progressAt = j.rounds.service.Runtime.Now()
-		j.manifest.Objects = append(j.manifest.Objects, result.Objects...)
+		j.captures = append(j.captures, capture{keyspace.Range{Start: keys.Start, End: result.Keys.End}, address, result.Objects})
 		j.addRange(keyspace.Range{Start: result.Keys.End, End: keys.End})
 		if j.openRangeCount--; j.openRangeCount == 0 {
 			j.writeManifest(0)
@@ -80,18 +89,37 @@ func (j *windowJob) captureRange(keys keyspace.Range, address keyspace.Address, 
 }
 
 func (j *windowJob) writeManifest(failureCount int) {
-	j.rounds.service.useStore(j.scope, j.rounds.record.URL, func(ctx context.Context, store objectstore.Store) error {
-		if err := archive.CheckID(ctx, store, j.manifest.ID); err != nil {
-			return err
-		}
-		return archive.WriteManifest(ctx, store, &j.manifest)
-	}, func(err error) {
-		if err != nil {
+	manifest := j.manifest
+	for _, finished := range j.captures {
+		manifest.Objects = append(manifest.Objects, finished.objects...)
+	}
+	j.rounds.coordinator.runManifestTask(j.scope, task{Manifest: &manifest}, func(result *taskResult, err error) {
+		switch {
+		case err != nil:
 			j.rounds.recordFailure(j.health, err)
 			j.retry(failureCount, func() { j.writeManifest(failureCount + 1) })
-			return
+		case len(result.MissingNames) > 0:
+			j.retry(j.repeatCount, func() { j.repeatCaptures(result.MissingNames) })
+			j.repeatCount++
+		default:
+			j.done(manifest.Objects)
 		}
-		j.done(j.manifest.Objects)
+	})
+}
+
+// repeatCaptures follows writes to another directory with the same header, such as a copy that one server has mounted.
+func (j *windowJob) repeatCaptures(missingNames []string) {
+	j.captures = slices.DeleteFunc(j.captures, func(finished capture) bool {
+		for _, object := range finished.objects {
+			if _, isMissing := slices.BinarySearch(missingNames, object.Name); isMissing {
+				j.rounds.recordFailure(j.health, fmt.Errorf("%s: server %s has written %s, which another server does not find; "+
+					"every server needs the same storage at the URL", j.rounds.record.URL, finished.address, object.Name))
+				j.rounds.service.recordServerFailure(finished.address)
+				j.addRange(finished.keys)
+				return true
+			}
+		}
+		return false
 	})
 }
 
@@ -105,8 +133,8 @@ func findRoute(layout *meta.Status, position keyspace.Position) (route keyspace.
 	return route, isFound
 }
 
-// selectReplica prefers the leader, which has the seal first, and tries the next live voter after each failure.
-func selectReplica(layout *meta.Status, route keyspace.Route, failureCount int) keyspace.Address {
+// listReplicas returns the live voters, or all if none is. The leader comes first, because it has the seal first.
+func listReplicas(layout *meta.Status, route keyspace.Route) []keyspace.Address {
 	voters := keyspace.ListAddresses(route.ListVoters())
 	liveVoters := slices.DeleteFunc(slices.Clone(voters), func(address keyspace.Address) bool {
 		return !slices.ContainsFunc(layout.Nodes, func(node meta.NodeStatus) bool { return node.Address == address && node.IsLive })
@@ -114,5 +142,6 @@ func selectReplica(layout *meta.Status, route keyspace.Route, failureCount int) 
 	if len(liveVoters) > 0 {
 		voters = liveVoters
 	}
-	return voters[(max(slices.Index(voters, route.Leader), 0)+failureCount)%len(voters)]
+	leaderIndex := max(slices.Index(voters, route.Leader), 0)
+	return slices.Concat(voters[leaderIndex:], voters[:leaderIndex])
 }

@@ -21,8 +21,7 @@ import (
 
 const (
 	defaultEndpoint = "https://s3.amazonaws.com"
-	// requestTimeout bounds the transfer of one object, and responseTimeout the wait for a reply's header.
-	requestTimeout  = 2 * time.Minute
+	// responseTimeout bounds the wait for a reply's header.
 	responseTimeout = 10 * time.Second
 	// roleTimeout bounds a request for the credentials of the machine's role, which nothing answers outside a cloud.
 	roleTimeout           = 2 * time.Second
@@ -32,6 +31,7 @@ const (
 
 type bucketStore struct {
 	client minio.Core
+	runner requestRunner
 	bucket string
 	// prefix is empty, or ends with a slash.
 	prefix string
@@ -58,7 +58,7 @@ func openBucket(location Location) (Store, error) {
 		return nil, fmt.Errorf("S3 endpoint %s: %w", endpoint.Host, err)
 	}
 	prefix := strings.TrimLeft(location.Path+"/", "/")
-	return bucketStore{client: *client, bucket: location.Bucket, prefix: prefix}, nil
+	return bucketStore{client: *client, runner: newRequestRunner(location), bucket: location.Bucket, prefix: prefix}, nil
 }
 
 func listCredentialProviders() []credentials.Provider {
@@ -70,65 +70,99 @@ func listCredentialProviders() []credentials.Provider {
 }
 
 func (b bucketStore) Put(ctx context.Context, name string, data []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
 	// The server verifies Content-MD5, which buckets with object lock also require.
 	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true}
-	_, err := b.client.Client.PutObject(ctx, b.bucket, b.prefix+name, bytes.NewReader(data), int64(len(data)), options)
+	_, err := runRequest(ctx, b.runner, func(ctx context.Context, onProgress progressFunc) (minio.UploadInfo, error) {
+		onProgress(int64(len(data)))
+		return b.client.Client.PutObject(ctx, b.bucket, b.prefix+name, bytes.NewReader(data), int64(len(data)), options)
+	})
 	return wrapError("write", name, err)
 }
 
 func (b bucketStore) Get(ctx context.Context, names ...string) ([][]byte, error) {
 	contents := make([][]byte, len(names))
-	return contents, runRequests(ctx, len(names), func(ctx context.Context, index int) error {
-		body, info, _, err := b.client.GetObject(ctx, b.bucket, b.prefix+names[index], minio.GetObjectOptions{})
-		if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
-			err = ErrNotFound
-		} else if err == nil {
+	return contents, runConcurrently(ctx, len(names), func(ctx context.Context, index int) (err error) {
+		contents[index], err = runRequest(ctx, b.runner, func(ctx context.Context, onProgress progressFunc) ([]byte, error) {
+			body, info, _, err := b.client.GetObject(ctx, b.bucket, b.prefix+names[index], minio.GetObjectOptions{})
+			if isMissing(err) {
+				return nil, ErrNotFound
+			} else if err != nil {
+				return nil, err
+			}
 			defer body.Close()
+			onProgress(max(info.Size, 0))
 			buffer := bytes.NewBuffer(make([]byte, 0, max(info.Size, 0)+bytes.MinRead))
 			_, err = io.Copy(buffer, body)
-			contents[index] = buffer.Bytes()
-		}
+			return buffer.Bytes(), err
+		})
 		return wrapError("read", names[index], err)
 	})
 }
 
-func (b bucketStore) List(ctx context.Context, directory, startAfter string) (entries []Entry, err error) {
+func isMissing(err error) bool { return minio.ToErrorResponse(err).Code == minio.NoSuchKey }
+
+// GetSizes lists the prefix that names share, which takes one request for 1,000 objects.
+func (b bucketStore) GetSizes(ctx context.Context, names []string) (map[string]int64, error) {
+	if len(names) == 0 {
+		return map[string]int64{}, nil
+	}
+	prefix := names[0]
+	for !strings.HasPrefix(names[len(names)-1], prefix) {
+		prefix = prefix[:len(prefix)-1]
+	}
+	entries, err := b.listObjects(ctx, minio.ListObjectsOptions{Prefix: b.prefix + prefix})
+	return indexSizes(slices.DeleteFunc(entries, func(entry Entry) bool {
+		_, isNamed := slices.BinarySearch(names, entry.Name)
+		return !isNamed
+	})), err
+}
+
+func (b bucketStore) List(ctx context.Context, directory, startAfter string) ([]Entry, error) {
 	options := minio.ListObjectsOptions{Prefix: b.prefix + strings.TrimLeft(directory+"/", "/")}
 	if startAfter != "" {
 		options.StartAfter = b.prefix + startAfter
 	}
-	for object := range b.client.ListObjectsIter(ctx, b.bucket, options) {
-		if object.Err != nil {
-			return nil, wrapError("list", options.Prefix, object.Err)
-		}
-		// A console creates a directory as an object with the name of its prefix.
-		if object.Key != options.Prefix {
-			entries = append(entries, Entry{strings.TrimSuffix(strings.TrimPrefix(object.Key, b.prefix), "/"), object.Size})
-		}
-	}
-	slices.SortFunc(entries, func(a, b Entry) int { return strings.Compare(a.Name, b.Name) })
-	return entries, wrapError("list", options.Prefix, ctx.Err()) // A cancelled listing ends without an error.
+	return b.listObjects(ctx, options)
 }
 
+func (b bucketStore) listObjects(ctx context.Context, options minio.ListObjectsOptions) ([]Entry, error) {
+	const pageSize = 512 << 10 // That of the reply for 1,000 objects.
+	entries, err := runRequest(ctx, b.runner, func(ctx context.Context, onProgress progressFunc) (entries []Entry, _ error) {
+		onProgress(pageSize)
+		for object := range b.client.ListObjectsIter(ctx, b.bucket, options) {
+			if onProgress(pageSize); object.Err != nil {
+				return nil, object.Err
+			}
+			// A console creates a directory as an object with the name of its prefix.
+			if object.Key != options.Prefix || !strings.HasSuffix(object.Key, "/") {
+				entries = append(entries, Entry{strings.TrimSuffix(strings.TrimPrefix(object.Key, b.prefix), "/"), object.Size})
+			}
+		}
+		return entries, ctx.Err() // A cancelled listing ends without an error.
+	})
+	slices.SortFunc(entries, func(a, b Entry) int { return strings.Compare(a.Name, b.Name) })
+	return entries, wrapError("list", options.Prefix, err)
+}
+
+// Delete accepts the 404 with which some stores answer for a missing object. Amazon S3 answers 204.
 func (b bucketStore) Delete(ctx context.Context, names []string) error {
-	return runRequests(ctx, len(names), func(ctx context.Context, index int) error {
-		err := b.client.RemoveObject(ctx, b.bucket, b.prefix+names[index], minio.RemoveObjectOptions{})
+	return runConcurrently(ctx, len(names), func(ctx context.Context, index int) error {
+		_, err := runRequest(ctx, b.runner, func(ctx context.Context, _ progressFunc) (struct{}, error) {
+			return struct{}{}, b.client.RemoveObject(ctx, b.bucket, b.prefix+names[index], minio.RemoveObjectOptions{})
+		})
+		if isMissing(err) {
+			return nil
+		}
 		return wrapError("delete", names[index], err)
 	})
 }
 
-// runRequests calls request for each index below count, and returns the first error.
-func runRequests(ctx context.Context, count int, request func(ctx context.Context, index int) error) error {
+// runConcurrently calls request for each index below count, and returns the first error.
+func runConcurrently(ctx context.Context, count int, request func(ctx context.Context, index int) error) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentRequests)
 	for index := 0; index < count && groupContext.Err() == nil; index++ {
-		group.Go(func() error {
-			requestContext, cancel := context.WithTimeout(groupContext, requestTimeout)
-			defer cancel()
-			return request(requestContext, index)
-		})
+		group.Go(func() error { return request(groupContext, index) })
 	}
 	return cmp.Or(group.Wait(), ctx.Err())
 }

@@ -2,6 +2,7 @@ package objectstore
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"io"
 	"io/fs"
@@ -17,7 +18,7 @@ import (
 type directoryStore struct {
 	fileSystem vfs.FS
 	root       string
-	// syncedDirectories has the paths whose own entries this store has made durable.
+	// syncedDirectories has the directories whose own entries this store has made durable.
 	syncedDirectories *sync.Map
 }
 
@@ -30,20 +31,22 @@ func (d directoryStore) getPath(name string) string { return d.fileSystem.PathJo
 
 func (d directoryStore) Put(_ context.Context, name string, data []byte) error {
 	filePath := d.getPath(name)
-	directory, err := d.fileSystem.PathDir(filePath), fs.ErrNotExist
+	// An abandoned write of the same name may continue at any time, and must not rename this one's unfinished file.
+	temporaryPath := filePath + "." + rand.Text() + durable.TemporarySuffix
+	directory, err := path.Dir(name), fs.ErrNotExist
 	// A directory that exists may be that of a process which has not synced its parent.
 	if _, isSynced := d.syncedDirectories.Load(directory); isSynced {
-		err = durable.ReplaceFile(d.fileSystem, filePath, data)
+		err = durable.ReplaceFileThrough(d.fileSystem, temporaryPath, filePath, data)
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		d.syncedDirectories.Delete(directory)
-		if err = durable.CreateDirectory(d.fileSystem, directory); err == nil {
+		if err = durable.CreateDirectory(d.fileSystem, d.fileSystem.PathDir(filePath)); err == nil {
 			d.syncedDirectories.Store(directory, true)
-			err = durable.ReplaceFile(d.fileSystem, filePath, data)
+			err = durable.ReplaceFileThrough(d.fileSystem, temporaryPath, filePath, data)
 		}
 	}
 	if err != nil {
-		_ = d.fileSystem.Remove(filePath + durable.TemporarySuffix) // Retries would otherwise keep a full disk full.
+		_ = d.fileSystem.Remove(temporaryPath) // Retries would otherwise keep a full disk full.
 	}
 	return wrapError("write", name, err)
 }
@@ -80,16 +83,31 @@ func (d directoryStore) readFile(name string) ([]byte, error) {
 	return contents, err
 }
 
-func (d directoryStore) List(_ context.Context, directory, startAfter string) (entries []Entry, err error) {
+func (d directoryStore) GetSizes(ctx context.Context, names []string) (map[string]int64, error) {
+	entries, err := d.statFiles(ctx, names)
+	return indexSizes(entries), err
+}
+
+func (d directoryStore) List(ctx context.Context, directory, startAfter string) ([]Entry, error) {
 	fileNames, err := d.fileSystem.List(d.getPath(directory))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, wrapError("list", directory, err)
 	}
-	slices.Sort(fileNames)
+	var names []string
 	for _, fileName := range fileNames {
-		name := path.Join(directory, fileName)
-		if name <= startAfter {
-			continue
+		if name := path.Join(directory, fileName); name > startAfter {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return d.statFiles(ctx, names)
+}
+
+// statFiles omits the names that do not exist.
+func (d directoryStore) statFiles(ctx context.Context, names []string) (entries []Entry, _ error) {
+	for _, name := range names {
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
 		}
 		switch info, err := d.fileSystem.Stat(d.getPath(name)); {
 		case err == nil:

@@ -8,8 +8,7 @@ import (
 	"net/url"
 	"path"
 	"strings"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"sync"
 )
 
 // ErrNotFound reports an object that does not exist.
@@ -17,10 +16,12 @@ var ErrNotFound = errors.New("the object is missing")
 
 // Store holds objects whose names are NAME or DIRECTORY/NAME. Its methods block, and are safe for concurrent use.
 type Store interface {
-	// Put makes an object durable. A reader sees all of it or none.
+	// Put makes an object durable. A reader sees all of it or none. After an error it may still read data, and take effect.
 	Put(ctx context.Context, name string, data []byte) error
 	// Get returns the contents of each object. Its error names the object.
 	Get(ctx context.Context, names ...string) ([][]byte, error)
+	// GetSizes returns the size of each object of names that exists. They must be in one directory, and sorted.
+	GetSizes(ctx context.Context, names []string) (map[string]int64, error)
 	// List returns the objects of directory whose names exceed startAfter, sorted by name. The
 	// directory "" holds the objects without a directory, and one entry for each other directory.
 	List(ctx context.Context, directory, startAfter string) ([]Entry, error)
@@ -33,6 +34,14 @@ type Entry struct {
 	// Name includes the directory.
 	Name string
 	Size int64
+}
+
+func indexSizes(entries []Entry) map[string]int64 {
+	sizes := make(map[string]int64, len(entries))
+	for _, entry := range entries {
+		sizes[entry.Name] = entry.Size
+	}
+	return sizes
 }
 
 // Location is a parsed file:// or s3:// URL.
@@ -71,14 +80,15 @@ func (l Location) String() string {
 	return canonical.String()
 }
 
-// Open returns the store at a URL. It makes no request.
+// Open returns the store at a URL. It makes no request. Each of its requests ends with its context, or
+// with ErrTimeout.
 func Open(text string) (Store, error) {
 	location, err := ParseURL(text)
 	if err != nil {
 		return nil, err
 	}
 	if location.Bucket == "" {
-		return NewDirectory(vfs.Default, location.Path), nil
+		return mountedStore{newRequestRunner(location), location.Path, new(sync.Map)}, nil
 	}
 	return openBucket(location)
 }

@@ -5,7 +5,7 @@ import (
 	"os"
 )
 
-// getDescriptorPath returns a path that names directory for as long as it is open.
-func getDescriptorPath(directory *os.File) string {
+// GetDescriptorPath returns a path that names directory for as long as it is open.
+func GetDescriptorPath(directory *os.File) string {
 	return fmt.Sprintf("/proc/self/fd/%d", directory.Fd())
 }

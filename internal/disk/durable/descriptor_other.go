@@ -4,6 +4,6 @@ package durable
 
 import "os"
 
-// getDescriptorPath returns the path that opened directory, because only Linux resolves
+// GetDescriptorPath returns the path that opened directory, because only Linux resolves
 // paths through a descriptor. PinnedFS then detects a replacement, but cannot bypass it.
-func getDescriptorPath(directory *os.File) string { return directory.Name() }
+func GetDescriptorPath(directory *os.File) string { return directory.Name() }

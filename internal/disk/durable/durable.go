@@ -51,7 +51,12 @@ func Rename(fileSystem vfs.FS, oldPath, newPath string) error {
 
 // ReplaceFile atomically replaces the contents of the file at path.
 func ReplaceFile(fileSystem vfs.FS, path string, contents []byte) error {
-	file, err := fileSystem.Create(path+TemporarySuffix, vfs.WriteCategoryUnspecified)
+	return ReplaceFileThrough(fileSystem, path+TemporarySuffix, path, contents)
+}
+
+// ReplaceFileThrough is ReplaceFile for a path with several writers, each of which needs its own temporaryPath.
+func ReplaceFileThrough(fileSystem vfs.FS, temporaryPath, path string, contents []byte) error {
+	file, err := fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -60,7 +65,7 @@ func ReplaceFile(fileSystem vfs.FS, path string, contents []byte) error {
 	if err = errors.Join(err, file.SyncData(), file.Close()); err != nil {
 		return err
 	}
-	return Rename(fileSystem, path+TemporarySuffix, path)
+	return Rename(fileSystem, temporaryPath, path)
 }
 
 // ReadFile returns the contents of the file at path.

@@ -63,7 +63,7 @@ func (p *PinnedFS) pinDirectory(path string) error {
 	}
 	info, err := handle.Stat()
 	if err == nil {
-		err = checkDescriptorPath(getDescriptorPath(handle), info)
+		err = checkDescriptorPath(GetDescriptorPath(handle), info)
 	}
 	if err != nil {
 		return errors.Join(err, handle.Close())
@@ -73,7 +73,7 @@ func (p *PinnedFS) pinDirectory(path string) error {
 	if slices.ContainsFunc(p.directories, func(pinned pinnedDirectory) bool { return pinned.path == path }) {
 		return handle.Close()
 	}
-	p.directories = append(p.directories, pinnedDirectory{path, getDescriptorPath(handle), handle})
+	p.directories = append(p.directories, pinnedDirectory{path, GetDescriptorPath(handle), handle})
 	p.openPaths = append(p.openPaths, &openPath{path, info})
 	return nil
 }

@@ -191,7 +191,7 @@ func (n *Node) startBackupService(config *Config) meta.BackupService {
 		return nil
 	}
 	n.backups = continuous.NewService(continuous.Config{
-		Settings: *config.Backups, Runtime: config.Runtime, Logger: config.Logger, Coordinator: n.coordinator,
+		Settings: *config.Backups, Address: config.Network.LocalAddress(), Runtime: config.Runtime, Logger: config.Logger, Coordinator: n.coordinator,
 		Metadata: n.metaClient, Shards: n.shards, FS: config.FS, Directory: config.Directory, MemoryBudget: config.MemoryBudget,
 	})
 	return n.backups
