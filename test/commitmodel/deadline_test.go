@@ -23,10 +23,11 @@ const (
 	captureKeyCount
 )
 
-// captureState is one fast capture, whose start_ts is below its deadline.
+// captureState is one fast capture.
 type captureState struct {
 	isDeadlinePast, isLossAccepted bool
 	isSent, wasSentLate            bool
+	startTS                        timing
 	// isPushed tells the keys that a snapshot at or after the deadline has read as held (S18).
 	isPushed [captureKeyCount]bool
 	// locks holds the min_commit_ts of each fast lock that has been granted.
@@ -41,8 +42,8 @@ type captureState struct {
 
 const (
 	replacedRecordIsTrusted weakening = "recovery trusts a record from after a loss"
-	noRecordIsTrusted       weakening = "recovery trusts no record"
 	lossIgnoresLateLock     weakening = "recovery commits a late lock after a loss"
+	startTSIsPrefetched     weakening = "a capture uses a prefetched start_ts"
 	refusalWithoutRead      weakening = "a coordinator refuses without reading the order"
 )
 
@@ -50,7 +51,7 @@ const (
 	answeredIsRolledBack = "an answered capture is rolled back"
 	refusedIsCommitted   = "a refused capture commits"
 	snapshotIsChanged    = "a capture commits below a snapshot that saw the order held"
-	lateCallIsCommitted  = "a capture that was sent after its deadline commits without a loss"
+	lateCallIsCommitted  = "a capture that was sent after its deadline commits"
 )
 
 func (s *captureState) findViolation() string {
@@ -61,7 +62,7 @@ func (s *captureState) findViolation() string {
 		return refusedIsCommitted
 	case s.isCommitted && s.isPushed != [captureKeyCount]bool{}:
 		return snapshotIsChanged
-	case s.isCommitted && s.wasSentLate && !s.isLossAccepted:
+	case s.isCommitted && s.wasSentLate:
 		return lateCallIsCommitted
 	}
 	return ""
@@ -95,17 +96,20 @@ func (m *captureModel) addStep(isEnabled bool, description string, change func(n
 func (m *captureModel) addEnvironmentSteps() {
 	m.addStep(true, "the deadline passes", func(s *captureState) { s.isDeadlinePast = true })
 	m.addStep(!m.isSent, "the capture is sent", func(s *captureState) { s.isSent, s.wasSentLate = true, s.isDeadlinePast })
+	mayStart := m.startTS == timingNone && (m.isSent || m.weakening == startTSIsPrefetched)
+	m.addStep(mayStart, "the oracle issues start_ts", func(s *captureState) { s.startTS = getTiming(s.isDeadlinePast) })
+	isStarted := m.isSent && m.startTS != timingNone
 	m.addStep(m.isSent, "an accepted loss keeps the record", func(s *captureState) { s.isLossAccepted = true })
 	m.addStep(m.isSent, "an accepted loss drops the record", func(s *captureState) { s.isLossAccepted, s.record = true, timingNone })
-	m.addStep(m.isSent && m.record == timingNone, "the oracle logs the batch", func(s *captureState) {
+	m.addStep(isStarted && m.record == timingNone, "the oracle logs the batch", func(s *captureState) {
 		s.record = getTiming(s.isDeadlinePast)
 		s.recordReplies[s.record] = true
 	})
 	for key := range captureKeyCount {
 		isReadable := m.isDeadlinePast && !m.isReadBlocked(key)
 		m.addStep(isReadable, fmt.Sprintf("a snapshot reads key %d", key), func(s *captureState) { s.isPushed[key] = true })
-		isOpen := m.isSent && m.locks[key] == timingNone && !m.isRolledBack && (key == primaryKey || !m.isSecondaryClosed)
-		m.addStep(isOpen, fmt.Sprintf("key %d is locked", key), func(s *captureState) { s.locks[key] = getTiming(s.isPushed[key]) })
+		isOpen := isStarted && m.locks[key] == timingNone && !m.isRolledBack && (key == primaryKey || !m.isSecondaryClosed)
+		m.addStep(isOpen, fmt.Sprintf("key %d is locked", key), func(s *captureState) { s.locks[key] = max(s.startTS, getTiming(s.isPushed[key])) })
 	}
 }
 
@@ -137,8 +141,8 @@ func (m *captureModel) addRecoverySteps() {
 		return
 	}
 	m.addStep(true, "recovery closes the attempt", func(s *captureState) { s.isSecondaryClosed = true })
-	ignoresRecord := m.isLossAccepted && m.weakening != replacedRecordIsTrusted || m.weakening == noRecordIsTrusted
-	ignoresLateLock := m.isLossAccepted && m.weakening == lossIgnoresLateLock && m.locks[secondaryKey] != timingNone
+	ignoresRecord := m.isLossAccepted && m.weakening != replacedRecordIsTrusted
+	ignoresLateLock := m.isLossAccepted && m.weakening == lossIgnoresLateLock && m.locks[secondaryKey] != timingNone && m.startTS == timingTimely
 	commits := (m.hasTimelyLocks() || ignoresLateLock) && (m.record == timingTimely || ignoresRecord)
 	isDecided := m.isSecondaryClosed && (m.record != timingNone || m.locks[secondaryKey] == timingNone)
 	m.addStep(isDecided, "recovery decides", func(s *captureState) { s.isCommitted, s.isRolledBack = commits, !commits })
@@ -162,7 +166,7 @@ func TestCaptureHasOneOutcomeAtItsDeadline(t *testing.T) {
 func TestEachWeakenedDeadlineRuleBreaksAProperty(t *testing.T) {
 	for weakened, expected := range map[weakening]string{
 		replacedRecordIsTrusted: answeredIsRolledBack,
-		noRecordIsTrusted:       lateCallIsCommitted,
+		startTSIsPrefetched:     lateCallIsCommitted,
 		lossIgnoresLateLock:     snapshotIsChanged,
 		refusalWithoutRead:      refusedIsCommitted,
 	} {

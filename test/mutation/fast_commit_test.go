@@ -207,6 +207,9 @@ var fastCommitRules = []weakenedRule{
 
 	{"S38 recovery trusts a replaced record", lostRecordTest, []edit{{"kv/txn/recovery.go", "r.primary.BatchID < lossTS", "false"}}},
 	{"S38 recovery trusts no record", lostRecordTest, []edit{{"kv/txn/recovery.go", "r.primary.BatchID < lossTS", "lossTS != 0"}}},
+	{"S38 a capture's start_ts is prefetched", "internal/kv/txn/TestCaptureSentAfterItsDeadlineDoesNotCommitAfterALossOfRecords", []edit{
+		{"kv/txn/attempt.go", "a.CommitDeadline == 0 ||", "true ||"},
+	}},
 	{"S38 a loss is not recorded", "internal/serving/node/TestLossTimestampSeparatesTheBatchesThatMayHaveLostTheirRecords", []edit{
 		{"cluster/meta/leader.go", "BeforeFirstRound: l.recordLoss,", ""},
 	}},

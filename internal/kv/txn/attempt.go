@@ -40,7 +40,9 @@ type transaction struct {
 	spentKeyWait time.Duration
 	fence        []byte
 	caller       *flow.Caller
-	stageTimes   stageTimes
+	// lookupTimestamps, unless nil, were requested beside the lookup that preceded the transaction.
+	lookupTimestamps *startTimestamps
+	stageTimes       stageTimes
 }
 
 // options holds the fields of a Transaction apart from its mutations.
@@ -179,12 +181,18 @@ func (a *attempt) initialize(t *transaction, retryCount uint8, firstKey int) {
 	t.drawAbandonment()
 }
 
-// takeStartTS uses no prefetched timestamp for a retry, which may be due to an old one.
+// takeStartTS uses no prefetched timestamp for a retry, which may be due to an old one. Nor does a fast attempt
+// with a deadline, whose start_ts may be all that tells a recovery when it was sent (S38).
 func (a *attempt) takeStartTS() {
 	a.state = stateAwaitingStartTS
 	var startTS keyspace.Timestamp
-	if a.retryCount == 0 {
+	switch {
+	case a.retryCount > 0:
+	case a.CommitDeadline == 0 || !a.mayBeFast():
 		startTS = a.worker.takePrefetched()
+	case a.lookupTimestamps != nil && a.lookupTimestamps.count > 0:
+		a.lookupTimestamps.assign(a)
+		return
 	}
 	if startTS == 0 {
 		a.worker.waiting.starts = append(a.worker.waiting.starts, a)

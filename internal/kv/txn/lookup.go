@@ -17,8 +17,10 @@ const maxFollowUpSlabSize = 64
 type Lookup struct {
 	Key []byte
 	// Fence, unless nil, is recorded as by Coordinator.Fence. Otherwise the result is that of Coordinator.Inspect.
-	Fence   []byte
-	Handler LookupHandler
+	Fence []byte
+	// NeedsStartTS requests a start_ts beside the lookup, for a fast transaction with a CommitDeadline that may follow.
+	NeedsStartTS bool
+	Handler      LookupHandler
 
 	group         *lookupGroup
 	sheddingGroup router.SheddingGroup
@@ -36,6 +38,8 @@ type lookupGroup struct {
 	// openCount counts the lookups whose handlers have not returned.
 	openCount int
 	followUps slab
+	// startTimestamps is nil unless a lookup has NeedsStartTS.
+	startTimestamps *startTimestamps
 }
 
 // LookUp sends lookups from one loop, in their order. It keeps the slice until then.
@@ -48,11 +52,23 @@ func (c *Coordinator) LookUp(lookups []*Lookup) {
 			if ahead := i + prefetch.GroupSize/2; ahead < len(lookups) {
 				prefetch.Bytes(lookups[ahead].Key)
 			}
-			sent.group, sent.sheddingGroup.Weight = group, 1
+			if sent.group, sent.sheddingGroup.Weight = group, 1; sent.NeedsStartTS {
+				group.addStartTS()
+			}
 			id := w.router.Send(keyspace.GetPosition(sent.Key), (*sentLookup)(sent), 0, w.getDeadline())
 			w.router.AllowShedding(id, &sent.sheddingGroup)
 		}
 	})
+}
+
+// addStartTS must run in the task that sends the lookups, which precedes the call of the oracle.
+func (g *lookupGroup) addStartTS() {
+	if g.startTimestamps == nil {
+		g.startTimestamps = &startTimestamps{}
+		g.worker.waiting.lookups = append(g.worker.waiting.lookups, g.startTimestamps)
+	}
+	g.startTimestamps.count++
+	g.worker.waiting.lookupCount++
 }
 
 // Submit implements Submitter.
@@ -61,7 +77,9 @@ func (g *lookupGroup) Submit(transactions []Transaction) {
 		if g.followUps.isFull() {
 			g.followUps.transactions = make([]transaction, 0, min(g.openCount, maxFollowUpSlabSize))
 		}
-		g.worker.admit(g.followUps.add(&transactions[i]), g.worker.now)
+		added := g.followUps.add(&transactions[i])
+		added.lookupTimestamps = g.startTimestamps
+		g.worker.admit(added, g.worker.now)
 	}
 }
 

@@ -42,6 +42,39 @@ type timestampBatch struct {
 	commits []*attempt
 	starts  []*attempt
 	reads   []*snapshotRead
+	lookups []*startTimestamps
+	// lookupCount sums their counts.
+	lookupCount int
+}
+
+// startTimestamps is a range that is requested beside a group of lookups, and so after their calls were sent.
+type startTimestamps struct {
+	// next is zero until the oracle has answered.
+	next keyspace.Timestamp
+	// count is the number that no attempt has claimed.
+	count   int
+	waiting []*attempt
+}
+
+// assign gives a its start_ts once the oracle has answered. s.count must be positive.
+func (s *startTimestamps) assign(a *attempt) {
+	if s.count--; s.next == 0 {
+		s.waiting = append(s.waiting, a)
+		return
+	}
+	s.next++
+	a.handleStartTS(s.next - 1)
+}
+
+// receive takes the range from first on, and returns its end.
+func (s *startTimestamps) receive(first keyspace.Timestamp) (end keyspace.Timestamp) {
+	waiting := s.waiting
+	s.next, s.waiting = first+keyspace.Timestamp(len(waiting)), nil
+	end = s.next + keyspace.Timestamp(s.count)
+	for i, starting := range waiting {
+		starting.handleStartTS(first + keyspace.Timestamp(i))
+	}
+	return end
 }
 
 // takePrefetched returns an unused start_ts, or zero.
@@ -68,7 +101,7 @@ func (w *worker) getPrefetchCount() int {
 // interval after the last call.
 func (w *worker) requestTimestamps(interval time.Duration) {
 	batch, prefetchCount := w.waiting, w.getPrefetchCount()
-	if len(batch.commits)+len(batch.starts)+len(batch.reads)+prefetchCount == 0 || w.callCount >= maxOracleCalls {
+	if len(batch.commits)+len(batch.starts)+len(batch.reads)+batch.lookupCount+prefetchCount == 0 || w.callCount >= maxOracleCalls {
 		return
 	}
 	if remaining := w.lastCallAt + max(interval, oraclePipelineDelay) - w.now; w.callCount > 0 && remaining > 0 {
@@ -83,7 +116,7 @@ func (w *worker) requestTimestamps(interval time.Duration) {
 	w.lastCallAt = w.now
 	calledAt := w.instant
 	w.isPrefetching = w.isPrefetching || prefetchCount > 0
-	count := 2 + len(batch.reads) + len(batch.starts) + prefetchCount
+	count := 2 + len(batch.reads) + len(batch.starts) + batch.lookupCount + prefetchCount
 	w.config.Oracle.GetTimestamps(count, func(first keyspace.Timestamp, err error) {
 		w.post(func() {
 			w.callCount--
@@ -117,6 +150,10 @@ func (w *worker) assignTimestamps(batch timestampBatch, first keyspace.Timestamp
 	for i, starting := range batch.starts {
 		starting.handleStartTS(pushTS + 1 + keyspace.Timestamp(i))
 	}
+	next := pushTS + 1 + keyspace.Timestamp(len(batch.starts))
+	for _, group := range batch.lookups {
+		next = group.receive(next)
+	}
 }
 
 // failTimestamps ends everything that waits for the oracle, which has already
@@ -127,6 +164,10 @@ func (w *worker) failTimestamps(batch timestampBatch, err error) {
 	for _, failed := range [...]timestampBatch{batch, waiting} {
 		for _, committing := range failed.commits {
 			committing.abort(Result{Err: err})
+		}
+		for _, group := range failed.lookups {
+			failed.starts = append(failed.starts, group.waiting...)
+			*group = startTimestamps{}
 		}
 		for _, starting := range failed.starts {
 			starting.abort(Result{Err: err})

@@ -103,6 +103,7 @@ func (c *transitionCall) start(indexes []int) {
 		if c.target == schema.StateCancelled {
 			t.Fence = schema.AbortedFence
 		}
+		t.NeedsStartTS = c.target == schema.StateCaptured
 		lookups = append(lookups, &t.Lookup)
 	}
 	if len(lookups) > 0 {
