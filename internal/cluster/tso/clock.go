@@ -55,8 +55,9 @@ func (c *majorityClock) inherit(origin time.Time) {
 	}
 }
 
-// update keeps the previous result while no majority of voters has a reading. That result also replaces the
-// reading of each voter that has not answered this leader, so that one slow clock among the others stops no date.
+// update keeps the previous result while no majority of voters has a reading. That result also replaces the reading
+// of each voter that has not answered this leader, and breaks the tie of an even number of voters, as after a
+// demotion. So one slow clock among the others stops no date.
 func (c *majorityClock) update(voters []keyspace.Replica) {
 	var origins []time.Time
 	for _, voter := range voters {
@@ -64,10 +65,10 @@ func (c *majorityClock) update(voters []keyspace.Replica) {
 			origins = append(origins, reading.origin)
 		}
 	}
-	if majority := len(voters)/2 + 1; len(origins) >= majority {
-		origins = append(origins, slices.Repeat([]time.Time{c.origin}, len(voters)-len(origins))...)
+	if medianIndex := len(voters) / 2; len(origins) > medianIndex {
+		origins = append(origins, slices.Repeat([]time.Time{c.origin}, 2*medianIndex+1-len(origins))...)
 		slices.SortFunc(origins, time.Time.Compare)
-		c.origin, c.isKnown = origins[len(origins)-majority], true
+		c.origin, c.isKnown = origins[medianIndex], true
 	}
 }
 

@@ -73,3 +73,36 @@ func TestInheritedTimeYieldsToClocksThatAgree(t *testing.T) {
 	f.startTerm()
 	f.requireOffset(time.Hour)
 }
+
+func TestDatesAdvanceBesideADemotedVoterAndOneWrongClock(t *testing.T) {
+	for _, delta := range []time.Duration{year, -year} {
+		f := newFixture(t, 1, simenv.NetworkConditions{})
+		f.requireOffset(0)
+		f.followers[0].Kill()
+		f.isFollowerDemoted = true
+		f.followers[1].JumpClock(delta)
+		f.requireOffset(0)
+		f.startTerm()
+		f.requireOffset(0)
+	}
+}
+
+// No server remembers the majority's time, so nothing shows which of the two clocks is right.
+func TestLimitDatesTrailByTheOutageIfTwoRestartedClocksDisagree(t *testing.T) {
+	const outage = time.Minute
+	for hostJump, followerJump := range map[time.Duration]time.Duration{-year: 0, 0: -year} {
+		f := newFixture(t, 1, simenv.NetworkConditions{})
+		f.requireOffset(0)
+		f.oracle.Stop()
+		f.followers[0].Kill()
+		f.followers[1].Kill()
+		f.RunFor(outage)
+		f.host.JumpClock(hostJump)
+		f.followers[1].JumpClock(followerJump)
+		startFollower(f.followers[1])
+		f.clock = NewServerClock(f.host.Process())
+		f.startTerm()
+		f.RunFor(time.Hour)
+		require.WithinDuration(t, f.GetTrueTime().Add(-outage), f.getTimestamp().Time(), maxBoundLead)
+	}
+}

@@ -25,6 +25,8 @@ const (
 	// countWindow is the bound's lead over timestamps that are ahead of the clock.
 	// It is small so that repeated failovers do not add up to a large lead.
 	countWindow = 10 << keyspace.LogicalBits
+	// maxBoundLead is the lead of a bound whose timestamps follow the clock.
+	maxBoundLead = (clockWindow + countWindow) >> keyspace.LogicalBits * time.Millisecond
 	// maxHandoverWait leaves room for skewed clocks. A bound that leads by more follows a jump of the clocks
 	// or a restore, and the wait for it could take years.
 	maxHandoverWait = 250 * time.Millisecond
@@ -121,6 +123,8 @@ func NewOracle(config OracleConfig) *Oracle {
 		serverPacer:   newPacer(serverRequestBudget),
 	}
 	o.clock.inherit(config.Clock.getMajorityOrigin())
+	// If every member that answers has restarted, dates at least advance from where they had stopped.
+	o.clock.inherit(config.PreviousBound.Time().Add(-maxBoundLead - config.Runtime.Now()))
 	o.pollClocks()
 	return o
 }

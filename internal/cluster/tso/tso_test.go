@@ -46,6 +46,8 @@ type fixture struct {
 	openCount, searchCount int
 	// learners are members besides the three voters.
 	learners []keyspace.Replica
+	// isFollowerDemoted makes the first follower a learner.
+	isFollowerDemoted bool
 }
 
 func newFixture(t *testing.T, seed uint64, conditions simenv.NetworkConditions) *fixture {
@@ -57,16 +59,20 @@ func newFixture(t *testing.T, seed uint64, conditions simenv.NetworkConditions) 
 	process.Handle(transport.ChannelClockReply, func(from keyspace.Address, message []byte) { f.oracle.HandleClockReply(from, message) })
 	for index, address := range []keyspace.Address{"follower-1", "follower-2"} {
 		f.followers[index] = f.AddHost(address)
-		follower := f.followers[index].Start()
-		clock := NewServerClock(follower)
-		follower.Handle(transport.ChannelClockRequest, func(from keyspace.Address, message []byte) {
-			follower.Send(from, transport.ChannelClockReply, clock.BuildReply(message))
-		})
+		startFollower(f.followers[index])
 	}
 	f.startTerm()
 	caller := f.AddHost("gateway").Start()
 	f.client = NewClient(ClientConfig{Runtime: caller, Network: caller, Locator: f})
 	return f
+}
+
+func startFollower(host *simenv.Host) {
+	follower := host.Start()
+	clock := NewServerClock(follower)
+	follower.Handle(transport.ChannelClockRequest, func(from keyspace.Address, message []byte) {
+		follower.Send(from, transport.ChannelClockReply, clock.BuildReply(message))
+	})
 }
 
 // startTerm loses the proposal that has not committed.
@@ -87,6 +93,7 @@ func (f *fixture) Loop() loop.Loop { return f.loop }
 
 func (f *fixture) Descriptor() keyspace.Descriptor {
 	voters := []keyspace.Replica{{Address: f.host.Address()}, {Address: f.followers[0].Address()}, {Address: f.followers[1].Address()}}
+	voters[1].IsLearner = f.isFollowerDemoted
 	return keyspace.Descriptor{Replicas: append(voters, f.learners...)}
 }
 
