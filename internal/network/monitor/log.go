@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -50,7 +51,7 @@ func (m *Monitor) logSuspects(former, current []health.Suspect) {
 	resetRelayedLinks()
 	for _, suspect := range current {
 		if suspect.Relay != "" {
-			relayedLinks.WithLabelValues(string(suspect.Address)).Set(1)
+			relayedLinks.WithLabelValues(strings.ToValidUTF8(string(suspect.Address), "\ufffd")).Set(1) // Any other label panics.
 		}
 		if !slices.Contains(former, suspect) {
 			m.config.Logger.Warn("a server answers late or not at all", "server", suspect.Address, "relay", suspect.Relay)

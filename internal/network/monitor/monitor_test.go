@@ -96,3 +96,8 @@ func TestTimedFSReportsOperationsInProgress(t *testing.T) {
 	}, delays)
 	require.Zero(t, timed.GetDelay())
 }
+
+func TestPeerAddressThatIsNotUTF8IsAValidLabel(t *testing.T) {
+	_, _, monitors := startMonitors()
+	require.NotPanics(t, func() { monitors[0].logSuspects(nil, []health.Suspect{{Address: "d\xfc:7402", Relay: "b"}}) })
+}

@@ -12,6 +12,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 )
 
 // Role is what a token allows. Each role includes the ones before it.
@@ -51,7 +53,11 @@ type Token struct {
 	MaxRate int
 }
 
-const maxRatePrefix = "max-rate="
+const (
+	maxRatePrefix = "max-rate="
+	// maxNameSize applies to a name that was edited in the file. CreateToken is stricter.
+	maxNameSize = 128
+)
 
 type tokenTable map[tokenHash]Token
 
@@ -83,6 +89,10 @@ func parseTokenFile(content string) (table tokenTable, firstErr error) {
 func (t tokenTable) addLine(fields []string) error {
 	if len(fields) < 3 || len(fields) > 4 {
 		return fmt.Errorf("found %d fields, expected NAME ROLE SHA256 [max-rate=N]", len(fields))
+	}
+	// The name becomes a metric's label, and a field of ledger entries, which never change.
+	if name := fields[0]; len(name) > maxNameSize || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) {
+		return fmt.Errorf("the first field is not a name of at most %d bytes of UTF-8 without control characters", maxNameSize)
 	}
 	var maxRate int
 	if len(fields) == 4 {

@@ -201,3 +201,13 @@ func FuzzAuthorize(f *testing.F) {
 		require.ErrorIs(t, authenticator.Authorize(header, RoleRead), ErrUnauthenticated)
 	})
 }
+
+func TestTokenNameMustBeShortText(t *testing.T) {
+	for name, isValid := range map[string]bool{
+		"müller": true, strings.Repeat("n", 128): true, strings.Repeat("n", 129): false, "m\xfcller": false, "a\x00b": false, "a\x1b[2J": false,
+	} {
+		table, err := parseTokenFile(fmt.Sprintf("%s admin %064x\n", name, 1))
+		require.Equal(t, isValid, err == nil, "%q: %v", name, err)
+		require.Equal(t, isValid, len(table) == 1, "%q", name)
+	}
+}

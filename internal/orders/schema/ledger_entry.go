@@ -2,6 +2,7 @@ package schema
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -113,6 +114,8 @@ func decodeEntryRow(row kv.Row) (StoredEntry, error) {
 	subject, rank, requestTag := Subject{keyspace.Table(reader.Byte()), string(subjectID)}, EntryRank(reader.Byte()), KeyTag(reader.Byte())
 	err := entry.UnmarshalVT(row.Value)
 	entry.RequestId = string(reader.Rest())
+	// Directory format 4 has entries whose token file was not UTF-8. No encoder of a reply accepts such a name.
+	entry.TokenName = strings.ToValidUTF8(entry.TokenName, "\ufffd")
 	subjectIndex := slices.Index(ListSubjects(entry), subject)
 	if err != nil || subjectIndex < 0 || rank != RankFirst && rank != RankLater || findIdentifierDefect(entry.RequestId) != "" {
 		return StoredEntry{}, apierror.NewCorruptionError("ledger entry of", subject.ID)

@@ -35,3 +35,12 @@ func FuzzLedgerRow(f *testing.F) {
 		}
 	})
 }
+
+func TestStoredTokenNameThatIsNotUTF8IsListedAsText(t *testing.T) {
+	value, err := (&jorvikv1.LedgerEntry{ItemId: "lamp", TokenName: "m\xfcller"}).MarshalVT()
+	require.NoError(t, err)
+	key := Subject{TableStock, "lamp"}.BuildEntryKey(RankFirst, AppendKey(nil, TableAdjustment, "restock-1"))
+	stored, err := DecodeLedgerRow(kv.Row{Kind: kv.RowValue, Key: key, Value: value, CommitTS: 1 << 40})
+	require.NoError(t, err)
+	require.Equal(t, "m\ufffdller", stored.TokenName)
+}

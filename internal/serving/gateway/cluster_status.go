@@ -12,6 +12,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/orders/schema"
+	"github.com/jorvik-market/jorvik/internal/serving/apicodec"
 	"github.com/jorvik-market/jorvik/internal/serving/gateway/status"
 )
 
@@ -74,6 +75,8 @@ func (g *Gateway) fetchStatus(request *jorvikv1.GetStatusRequest) (*jorvikv1.Get
 		notice = code.Format(notice)
 		response.Warnings, response.Causes = append(response.Warnings, notice), append(response.Causes, notice)
 	}
+	// The servers' addresses, zones and errors come from their flags and file names.
+	apicodec.ReplaceInvalidUTF8(response.ProtoReflect())
 	return response, nil
 }
 

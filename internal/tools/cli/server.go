@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"time"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -91,6 +92,8 @@ func (f *serverFlags) loadConfig() (config server.Config, err error) {
 		return config, newUsageError("--listen or --advertise: %v", err)
 	case host == "" || net.ParseIP(host).IsUnspecified() || port == "" || port == "0":
 		return config, newUsageError("peers cannot dial %q; set --advertise to this machine's HOST:PORT", advertised)
+	case !utf8.ValidString(advertised) || !utf8.ValidString(f.zone):
+		return config, newUsageError("the address %q and --zone %q must be valid UTF-8", advertised, f.zone)
 	case f.dataDirectory == "":
 		return config, newUsageError("--data-dir is empty")
 	case f.process.Memory < node.MinMemoryBudget:
