@@ -31,7 +31,8 @@ func (c *Client) CreateCoupons(ctx context.Context, couponCodes []string) (exist
 }
 
 // RevokeCoupons permanently stops the unredeemed coupons among up to 10,000, atomically per coupon.
-// The response lists the others. A repeat gives the same response.
+// The response lists the others. After a send without an answer, an absent code gives codes.NotFound instead, which
+// matches ErrUnknown, because that send may yet revoke the code once it is created.
 func (c *Client) RevokeCoupons(ctx context.Context, couponCodes []string) (*jorvikv1.RevokeCouponsResponse, error) {
 	return c.catalogService.RevokeCoupons(ctx, &jorvikv1.RevokeCouponsRequest{CouponCodes: couponCodes}, writeCall{})
 }

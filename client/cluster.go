@@ -33,8 +33,8 @@ func (g *gateway) convertClusterRefusal(err error) error {
 	return clusterpin.NewMismatchError(codes.PermissionDenied, message)
 }
 
-// getCursorClusterID never returns "", which would select the call's header. That names the cluster
-// which the client has found, and so shows nothing about a cursor from an earlier process.
+// getCursorClusterID never returns "", for which a gateway of c7968569 takes the call's header. That names the
+// cluster which the client has found, and so shows nothing about a cursor from an earlier process.
 func getCursorClusterID(given string) string { return cmp.Or(given, clusterpin.UnknownID) }
 
 // convertCursorError gives codes.OutOfRange to the error of a listing or a watch whose cluster has been replaced.

@@ -10,10 +10,13 @@ import (
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 )
 
+// newRequestID never returns 0, which means no ID.
+func newRequestID() uint64 { return rand.Uint64() | 1 }
+
 // StartContinuousBackup makes the servers write a base, and then every change, to a file:// or s3:// URL.
 // recipient is an age public key, or empty for a backup that is not encrypted.
 func (c *Client) StartContinuousBackup(ctx context.Context, url, recipient string) (*jorvikv1.ContinuousBackup, error) {
-	request := &jorvikv1.StartContinuousBackupRequest{Url: url, Recipient: recipient}
+	request := &jorvikv1.StartContinuousBackupRequest{Url: url, Recipient: recipient, RequestId: newRequestID()}
 	response, err := c.adminService.StartContinuousBackup(ctx, request, writeCall{})
 	return response.GetBackup(), err
 }
@@ -25,7 +28,7 @@ func (c *Client) GetContinuousBackup(ctx context.Context) (*jorvikv1.ContinuousB
 
 // StopContinuousBackup waits up to 6 s for the changes until now to be written, and ends the backup.
 func (c *Client) StopContinuousBackup(ctx context.Context) (*jorvikv1.ContinuousBackup, error) {
-	response, err := c.adminService.StopContinuousBackup(ctx, &jorvikv1.StopContinuousBackupRequest{}, writeCall{})
+	response, err := c.adminService.StopContinuousBackup(ctx, &jorvikv1.StopContinuousBackupRequest{RequestId: newRequestID()}, writeCall{})
 	return response.GetBackup(), err
 }
 
@@ -44,13 +47,12 @@ type RestoreOptions struct {
 func (c *Client) RestoreContinuousBackup(
 	ctx context.Context, url string, options RestoreOptions,
 ) (*jorvikv1.RestoreContinuousBackupResponse, error) {
-	request := &jorvikv1.RestoreContinuousBackupRequest{RequestId: rand.Uint64() | 1, Url: url, Identity: options.Identity}
+	request := &jorvikv1.RestoreContinuousBackupRequest{RequestId: newRequestID(), Url: url, Identity: options.Identity}
 	if !options.Until.IsZero() {
 		request.Until = timestamppb.New(options.Until)
 	}
 	for {
-		// It is no writeCall, which would report the DATA_LOSS of a faulty object as an unknown outcome.
-		progress, err := c.adminService.RestoreContinuousBackup(ctx, request)
+		progress, err := c.adminService.RestoreContinuousBackup(ctx, request, writeCall{})
 		if err != nil || progress.IsFinished {
 			return progress, err
 		}

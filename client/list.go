@@ -7,7 +7,8 @@ import (
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 )
 
-// OrderFilter selects orders. A zero field matches every order.
+// OrderFilter selects orders. A zero field matches every order, so check that an ID from a session or a request
+// is not empty.
 type OrderFilter struct {
 	ShopperID string // Served from the shopper's holds. The other filters scan all orders.
 	ItemID    string

@@ -12,7 +12,6 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/serving/balancer"
 )
 
@@ -40,6 +39,9 @@ func (r retryingConnection) Invoke(ctx context.Context, method string, request, 
 			if write.isAmbiguous != nil {
 				*write.isAmbiguous = true
 			}
+			if err == nil {
+				return checkResponseIsFinal(response)
+			}
 			return wrapUnlessSettled(method, err)
 		}
 	}
@@ -48,29 +50,6 @@ func (r retryingConnection) Invoke(ctx context.Context, method string, request, 
 
 func (retryingConnection) NewStream(context.Context, *grpc.StreamDesc, string, ...grpc.CallOption) (grpc.ClientStream, error) {
 	return nil, errors.ErrUnsupported
-}
-
-// wrapUnlessSettled returns the error of a write whose last send gave err, and one of whose sends may take effect.
-func wrapUnlessSettled(method string, err error) error {
-	if err == nil || settlesEarlierSends(method, status.Code(err)) || errors.Is(err, ErrUnknown) {
-		return err
-	}
-	return wrapUnknown(err)
-}
-
-// settlesEarlierSends reports whether an answer of method proves that no earlier send can take effect.
-// A capture or an extension records nothing for an order that has not committed, so a delayed send may yet find it.
-func settlesEarlierSends(method string, code codes.Code) bool {
-	return isFinalAnswer(code) && (code != codes.NotFound ||
-		method != jorvikv1.OrderService_CaptureOrder_FullMethodName && method != jorvikv1.OrderService_ExtendHold_FullMethodName)
-}
-
-// mayTakeEffect reports whether a send that failed with code has an unknown effect.
-func mayTakeEffect(code codes.Code) bool { return !isRefusal(code) && !isFinalAnswer(code) }
-
-// isFinalAnswer reports whether code describes the stored state.
-func isFinalAnswer(code codes.Code) bool {
-	return code == codes.NotFound || code == codes.AlreadyExists || code == codes.FailedPrecondition || code == codes.OutOfRange
 }
 
 type unaryCall struct {

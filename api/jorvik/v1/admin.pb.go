@@ -945,9 +945,12 @@ func (x *ResumeExpiryResponse) GetCommitTs() uint64 {
 }
 
 type StartContinuousBackupRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Url           string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`             // file:///PATH, which all servers must share, or s3://BUCKET/PREFIX.
-	Recipient     string                 `protobuf:"bytes,2,opt,name=recipient,proto3" json:"recipient,omitempty"` // Optional. The age public key for which the data is encrypted.
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Url       string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`             // file:///PATH, which all servers must share, or s3://BUCKET/PREFIX.
+	Recipient string                 `protobuf:"bytes,2,opt,name=recipient,proto3" json:"recipient,omitempty"` // Optional. The age public key for which the data is encrypted.
+	// Optional. Random, and the same in all sends of one call. Once one of them has succeeded, a delayed one
+	// changes nothing, for the next 100 starts and stops.
+	RequestId     uint64 `protobuf:"varint,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -994,6 +997,13 @@ func (x *StartContinuousBackupRequest) GetRecipient() string {
 		return x.Recipient
 	}
 	return ""
+}
+
+func (x *StartContinuousBackupRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
 }
 
 type StartContinuousBackupResponse struct {
@@ -1078,6 +1088,7 @@ func (*GetContinuousBackupRequest) Descriptor() ([]byte, []int) {
 
 type StopContinuousBackupRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"` // As in StartContinuousBackupRequest.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1110,6 +1121,13 @@ func (x *StopContinuousBackupRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use StopContinuousBackupRequest.ProtoReflect.Descriptor instead.
 func (*StopContinuousBackupRequest) Descriptor() ([]byte, []int) {
 	return file_jorvik_v1_admin_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *StopContinuousBackupRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
 }
 
 type StopContinuousBackupResponse struct {
@@ -1525,14 +1543,18 @@ const file_jorvik_v1_admin_proto_rawDesc = "" +
 	"\x0fRestoreResponse\"\x15\n" +
 	"\x13ResumeExpiryRequest\"3\n" +
 	"\x14ResumeExpiryResponse\x12\x1b\n" +
-	"\tcommit_ts\x18\x01 \x01(\x04R\bcommitTs\"N\n" +
+	"\tcommit_ts\x18\x01 \x01(\x04R\bcommitTs\"m\n" +
 	"\x1cStartContinuousBackupRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x1c\n" +
-	"\trecipient\x18\x02 \x01(\tR\trecipient\"T\n" +
+	"\trecipient\x18\x02 \x01(\tR\trecipient\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\x04R\trequestId\"T\n" +
 	"\x1dStartContinuousBackupResponse\x123\n" +
 	"\x06backup\x18\x01 \x01(\v2\x1b.jorvik.v1.ContinuousBackupR\x06backup\"\x1c\n" +
-	"\x1aGetContinuousBackupRequest\"\x1d\n" +
-	"\x1bStopContinuousBackupRequest\"S\n" +
+	"\x1aGetContinuousBackupRequest\"<\n" +
+	"\x1bStopContinuousBackupRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\x04R\trequestId\"S\n" +
 	"\x1cStopContinuousBackupResponse\x123\n" +
 	"\x06backup\x18\x01 \x01(\v2\x1b.jorvik.v1.ContinuousBackupR\x06backup\"\xc6\x02\n" +
 	"\x10ContinuousBackup\x12\x10\n" +

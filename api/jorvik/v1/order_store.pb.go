@@ -2459,7 +2459,8 @@ type ReadSnapshotRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 takes a fresh snapshot, which includes every acknowledged commit. A timestamp that the oracle
 	// has not reached, or one older than the retention window, gives OUT_OF_RANGE. So does one before
-	// the end of a restore or from the backup's source, except the backup's own.
+	// the end of a restore or from the backup's source, except the backup's own, and one with the tag of
+	// another cluster.
 	SnapshotTs    uint64     `protobuf:"varint,1,opt,name=snapshot_ts,json=snapshotTs,proto3" json:"snapshot_ts,omitempty"`
 	ItemIds       []string   `protobuf:"bytes,2,rep,name=item_ids,json=itemIds,proto3" json:"item_ids,omitempty"`
 	ShopperIds    []string   `protobuf:"bytes,3,rep,name=shopper_ids,json=shopperIds,proto3" json:"shopper_ids,omitempty"`
@@ -3213,8 +3214,8 @@ type WatchOrdersRequest struct {
 	// Optional. That of the response whose resolved_ts is after_ts. The stream then omits orders that were
 	// sent up to that response. One of another cluster, cursor or partition gives OUT_OF_RANGE.
 	ResumeToken string `protobuf:"bytes,4,opt,name=resume_token,json=resumeToken,proto3" json:"resume_token,omitempty"`
-	// The cluster that issued after_ts. The default is the header jorvik-cluster-id. A cursor other than 0 that
-	// lacks the cluster's tag, such as a commit_ts, gives OUT_OF_RANGE unless this is the cluster's ID.
+	// The cluster that issued after_ts. A cursor other than 0 that lacks the cluster's tag, such as a
+	// commit_ts, gives OUT_OF_RANGE unless this is the cluster's ID.
 	ClusterId     string `protobuf:"bytes,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -920,7 +920,8 @@ type CatalogServiceClient interface {
 	CreateAccounts(ctx context.Context, in *CreateAccountsRequest, opts ...grpc.CallOption) (*CreateAccountsResponse, error)
 	CreateCoupons(ctx context.Context, in *CreateCouponsRequest, opts ...grpc.CallOption) (*CreateCouponsResponse, error)
 	// RevokeCoupons permanently stops the unredeemed coupons among up to 10,000, each in its own
-	// transaction. It is idempotent.
+	// transaction. It is idempotent. An absent code records nothing, so an earlier call without an
+	// answer can still revoke a code of not_found once that is created.
 	RevokeCoupons(ctx context.Context, in *RevokeCouponsRequest, opts ...grpc.CallOption) (*RevokeCouponsResponse, error)
 	// SetAccountsBlocked blocks or unblocks the placements of every listed shopper, in one transaction
 	// and once per request_id. An absent account gives NOT_FOUND, which is final, and changes no account.
@@ -1127,7 +1128,8 @@ type CatalogServiceServer interface {
 	CreateAccounts(context.Context, *CreateAccountsRequest) (*CreateAccountsResponse, error)
 	CreateCoupons(context.Context, *CreateCouponsRequest) (*CreateCouponsResponse, error)
 	// RevokeCoupons permanently stops the unredeemed coupons among up to 10,000, each in its own
-	// transaction. It is idempotent.
+	// transaction. It is idempotent. An absent code records nothing, so an earlier call without an
+	// answer can still revoke a code of not_found once that is created.
 	RevokeCoupons(context.Context, *RevokeCouponsRequest) (*RevokeCouponsResponse, error)
 	// SetAccountsBlocked blocks or unblocks the placements of every listed shopper, in one transaction
 	// and once per request_id. An absent account gives NOT_FOUND, which is final, and changes no account.

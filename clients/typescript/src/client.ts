@@ -187,7 +187,7 @@ export class JorvikClient {
     return this.#invoke("read", catalogMethods.batchGetItems, request, options);
   }
 
-  /** Iterates over the committed orders of one snapshot. An omitted filter matches every order. */
+  /** Iterates over the committed orders of one snapshot. An omitted filter matches all, and an empty one fails. */
   listOrders(request: Input<api.ListOrdersRequest> = {}, options?: CallOptions): Rows<api.Order> {
     return this.#listChanges(orderMethods.listOrders, request, (page) => page.orders, options);
   }
@@ -280,9 +280,19 @@ export class JorvikClient {
     return (await this.#invoke("write", catalogMethods.createCoupons, { couponCodes }, options)).existingCouponCodes;
   }
 
-  /** Permanently stops the unredeemed coupons among up to 10,000. The response lists the others. */
-  revokeCoupons(couponCodes: readonly string[], options?: CallOptions): Promise<api.RevokeCouponsResponse> {
-    return this.#invoke("write", catalogMethods.revokeCoupons, { couponCodes }, options);
+  /**
+   * Permanently stops the unredeemed coupons among up to 10,000. The response lists the others. After a send without
+   * an answer, an absent code gives an unknown NOT_FOUND instead, because that send may yet revoke it once it is created.
+   */
+  async revokeCoupons(couponCodes: readonly string[], options?: CallOptions): Promise<api.RevokeCouponsResponse> {
+    const method = catalogMethods.revokeCoupons;
+    const request = parseInput(method.input, { couponCodes });
+    return this.#caller.runCall("capture", options?.signal, async (call) => {
+      const response = await this.#caller.sendWithRetries(call, method, request);
+      if (response instanceof Failure || !call.isAmbiguous || response.notFound.length === 0) return response;
+      const absent = `${response.notFound.length} of the codes, such as ${JSON.stringify(response.notFound[0])}`;
+      return new Failure(Code.NOT_FOUND, `${absent}, do not exist, but an earlier send may yet revoke them`);
+    });
   }
 
   /** Blocks or unblocks the placements of up to 10,000 shoppers, atomically and once per `requestId`. */
@@ -344,7 +354,7 @@ export class JorvikClient {
     options: CallOptions | undefined,
   ): Rows<Row> {
     const message = parseInput(method.input, request);
-    // An empty ID would select the call's header, which shows nothing about a cursor from an earlier process.
+    // For an empty ID, a gateway of c7968569 takes the call's header, which shows nothing about a stored cursor.
     message.clusterId ||= unknownClusterId;
     try {
       yield* this.#listRows(method, message, getRows, options);

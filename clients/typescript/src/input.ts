@@ -4,6 +4,7 @@ import {
   create,
   type DescField,
   type DescMessage,
+  isMessage,
   type Message,
   type MessageShape,
   ScalarType,
@@ -42,6 +43,16 @@ const requiredFields = {
   "google.protobuf.Timestamp": ["seconds"],
 } as const;
 
+/** The fields that narrow a listing. Protobuf would send an empty one as no filter, which selects every row. */
+const filterFields = {
+  "jorvik.v1.ListOrdersRequest": ["shopperId", "itemId", "saleId", "state"],
+  "jorvik.v1.ListLedgerEntriesRequest": ["shopperId", "itemId", "orderId"],
+} as const;
+
+type FilterKey<M extends Message> = M["$typeName"] extends keyof typeof filterFields
+  ? (typeof filterFields)[M["$typeName"]][number]
+  : never;
+
 type RequiredKey<M extends Message> = M["$typeName"] extends keyof typeof requiredFields
   ? (typeof requiredFields)[M["$typeName"]][number]
   : never;
@@ -60,12 +71,15 @@ type FieldInput<Value> = Value extends bigint
 export type Input<M extends Message> = { readonly [Key in keyof M & RequiredKey<M>]: FieldInput<M[Key]> } & {
   readonly [Key in Exclude<keyof M, keyof Message | RequiredKey<M>>]?: M[Key] extends number | bigint
     ? FieldInput<M[Key]>
-    : FieldInput<M[Key]> | undefined;
+    : Key extends FilterKey<M>
+      ? FieldInput<M[Key]>
+      : FieldInput<M[Key]> | undefined;
 };
 
 /**
  * Returns a copy of `input` as a message. It throws INVALID_ARGUMENT for whatever protobuf would drop or coerce:
- * an unknown field, a missing required one, a value of another type, or a number that is not an exact integer.
+ * an unknown field, a missing required one, an empty filter, a value of another type, or a number that is not an
+ * exact integer.
  */
 export function parseInput<Schema extends DescMessage>(schema: Schema, input: unknown): MessageShape<Schema> {
   return parseMessage(schema, input, "request") as MessageShape<Schema>;
@@ -75,7 +89,7 @@ export function parseInput<Schema extends DescMessage>(schema: Schema, input: un
 type Parser = (value: unknown, path: string) => unknown;
 
 interface MessageRules {
-  fields: Map<string, { parse: Parser; isNumber: boolean }>;
+  fields: Map<string, { parse: Parser; isNumber: boolean; isFilter: boolean }>;
   requiredNames: readonly string[];
 }
 
@@ -85,10 +99,12 @@ function getRules(schema: DescMessage): MessageRules {
   let rules = rulesBySchema.get(schema);
   if (rules === undefined) {
     const namesByType: Partial<Record<string, readonly string[]>> = requiredFields;
+    const filterNamesByType: Partial<Record<string, readonly string[]>> = filterFields;
     rules = { fields: new Map(), requiredNames: namesByType[schema.typeName] ?? [] };
     for (const field of schema.fields) {
       const isNumber = field.fieldKind === "scalar" && integerRanges.has(field.scalar);
-      rules.fields.set(field.localName, { parse: createFieldParser(field), isNumber });
+      const isFilter = filterNamesByType[schema.typeName]?.includes(field.localName) ?? false;
+      rules.fields.set(field.localName, { parse: createFieldParser(field), isNumber, isFilter });
     }
     rulesBySchema.set(schema, rules);
   }
@@ -113,6 +129,10 @@ function parseMessage(schema: DescMessage, input: unknown, path: string): Messag
   }
   for (const [name, field] of fields) {
     const value = values[name];
+    // A protobuf message has "" in every field that was omitted.
+    if (field.isFilter && name in values && (value === undefined || (value === "" && !isMessage(input, schema)))) {
+      throw createValueError(`${path}.${name}`, value, "a value; omit the field to list the rows without this filter");
+    }
     // A number that is present but undefined is usually a misspelled property, and 0 would remove a limit.
     if (value !== undefined || (field.isNumber && name in values)) {
       message[name] = field.parse(value, `${path}.${name}`);

@@ -10,7 +10,8 @@ export type Effect = "read" | "write" | "capture";
 
 /**
  * Returns whether `failure` proves that no earlier send can take effect.
- * A capture records nothing for an order that has not committed, so a delayed send may yet find it.
+ * A capture records nothing for an order that has not committed, so a delayed send may yet find it. Extensions and
+ * revocations have the same effect.
  */
 export function settlesEarlierSends(effect: Effect, failure: Failure): boolean {
   return effect === "read" || (failure.isFinalAnswer && (effect !== "capture" || failure.code !== Code.NOT_FOUND));

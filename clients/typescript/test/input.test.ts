@@ -2,7 +2,17 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { inspect } from "node:util";
 
-import { type ClientOptions, Code, type Input, JorvikClient, type PlaceOrderRequest } from "../src/index.js";
+import { create } from "@bufbuild/protobuf";
+
+import {
+  type ClientOptions,
+  Code,
+  type Input,
+  JorvikClient,
+  ListOrdersRequestSchema,
+  OrderService,
+  type PlaceOrderRequest,
+} from "../src/index.js";
 import { createClient } from "./support/cluster.js";
 import { MockGateway } from "./support/mock-gateway.js";
 
@@ -68,6 +78,28 @@ test("other calls refuse invalid input too, at compile time where a type can exp
   ];
   for (const [call, message] of cases) {
     await assert.rejects(call, { code: Code.INVALID_ARGUMENT, isUnknown: false, message });
+  }
+});
+
+test("a filter that is undefined or empty fails, and does not select every row", async (t) => {
+  const gateway = await MockGateway.start(t);
+  const client = createClient(t, [gateway.address]);
+  gateway.serveMethod(OrderService.method.listOrders, ({ shopperId }) => ({ orders: [{ shopperId }] }));
+  gateway.serveMethod(OrderService.method.listLedgerEntries, () => ({ entries: [{ shopperId: "bob" }] }));
+  for (const value of [undefined, ""]) {
+    for (const name of ["shopperId", "itemId", "saleId", "state"]) {
+      const expected = { code: Code.INVALID_ARGUMENT, message: new RegExp(`request.${name} is`) };
+      await assert.rejects(client.listOrders({ [name]: value }).next(), expected);
+    }
+    for (const name of ["shopperId", "itemId", "orderId"]) {
+      const expected = { code: Code.INVALID_ARGUMENT, message: new RegExp(`request.${name} is`) };
+      await assert.rejects(client.listLedgerEntries({ [name]: value }).next(), expected);
+    }
+  }
+  // @ts-expect-error A filter that is present must be defined.
+  await assert.rejects(client.listOrders({ shopperId: undefined }).next(), { code: Code.INVALID_ARGUMENT });
+  for (const request of [{ shopperId: "alice" }, create(ListOrdersRequestSchema, { shopperId: "alice" })]) {
+    for await (const order of client.listOrders(request)) assert.equal(order.shopperId, "alice");
   }
 });
 

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { Code, JorvikError, OrderService, OrderState } from "../src/index.js";
+import { CatalogService, Code, JorvikError, OrderService, OrderState } from "../src/index.js";
 import { createClient } from "./support/cluster.js";
 import { MockGateway } from "./support/mock-gateway.js";
 import { createIds, waitUntil } from "./support/wait.js";
@@ -32,6 +32,22 @@ test("an error is unknown only if it is a write's, and an earlier send may yet t
     codes = [...answers];
     await assert.rejects(call, { name: "JorvikError", code: answers.at(-1), isUnknown });
   }
+});
+
+test("an absent coupon is unknown while an earlier send may yet revoke it", async (t) => {
+  const gateway = await MockGateway.start(t);
+  const client = createClient(t, [gateway.address]);
+  const codes: Code[] = [];
+  gateway.serveMethod(
+    CatalogService.method.revokeCoupons,
+    ({ couponCodes }) => codes.pop() ?? { notFound: couponCodes.filter((code) => code === "absent") },
+  );
+  codes.push(Code.UNAVAILABLE);
+  await assert.rejects(client.revokeCoupons(["leaked", "absent"]), { code: Code.NOT_FOUND, isUnknown: true });
+  codes.push(Code.UNAVAILABLE);
+  assert.deepEqual((await client.revokeCoupons(["leaked"])).notFound, []);
+  codes.push(Code.RESOURCE_EXHAUSTED);
+  assert.deepEqual((await client.revokeCoupons(["leaked", "absent"])).notFound, ["absent"]);
 });
 
 test("concurrent captures share a message, and one that it does not settle is sent alone", async (t) => {

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/backup/archive"
 	"github.com/jorvik-market/jorvik/internal/backup/objectstore"
@@ -30,7 +32,7 @@ func (c Client) Start(
 	if err = cmp.Or(err, checkFieldSize("recipient", request.Recipient, maxKeyFieldSize)); err == nil && request.Recipient != "" {
 		_, err = archive.ParseRecipient(request.Recipient)
 	}
-	start := call{Start: &jorvikv1.StartContinuousBackupRequest{Url: url, Recipient: request.Recipient}}
+	start := call{Start: &jorvikv1.StartContinuousBackupRequest{Url: url, Recipient: request.Recipient}, RequestID: request.RequestId}
 	sendCall(c, start, err, func(backup *jorvikv1.ContinuousBackup, err error) {
 		done(&jorvikv1.StartContinuousBackupResponse{Backup: backup}, err)
 	})
@@ -42,8 +44,8 @@ func (c Client) Get(_ *jorvikv1.GetContinuousBackupRequest, done func(*jorvikv1.
 }
 
 // Stop implements AdminService.StopContinuousBackup.
-func (c Client) Stop(_ *jorvikv1.StopContinuousBackupRequest, done func(*jorvikv1.StopContinuousBackupResponse, error)) {
-	sendCall(c, call{IsStop: true}, nil, func(backup *jorvikv1.ContinuousBackup, err error) {
+func (c Client) Stop(request *jorvikv1.StopContinuousBackupRequest, done func(*jorvikv1.StopContinuousBackupResponse, error)) {
+	sendCall(c, call{IsStop: true, RequestID: request.RequestId}, nil, func(backup *jorvikv1.ContinuousBackup, err error) {
 		done(&jorvikv1.StopContinuousBackupResponse{Backup: backup}, err)
 	})
 }
@@ -52,7 +54,7 @@ func (c Client) Stop(_ *jorvikv1.StopContinuousBackupRequest, done func(*jorvikv
 func (c Client) Restore(
 	request *jorvikv1.RestoreContinuousBackupRequest, done func(*jorvikv1.RestoreContinuousBackupResponse, error),
 ) {
-	_, err := normalizeURL(request.Url)
+	url, err := normalizeURL(request.Url)
 	if err = cmp.Or(err, checkFieldSize("identity", request.Identity, maxKeyFieldSize)); err == nil {
 		_, err = archive.ParseIdentities(request.Identity)
 	}
@@ -62,7 +64,9 @@ func (c Client) Restore(
 	if request.RequestId == 0 {
 		err = cmp.Or(err, errors.New("request_id is 0"))
 	}
-	sendCall(c, call{Restore: request}, err, done)
+	restore := proto.CloneOf(request)
+	restore.Url = url // JSON would replace the bytes of a path that are not UTF-8.
+	sendCall(c, call{Restore: restore}, err, done)
 }
 
 func sendCall[Result any](c Client, sent call, validationErr error, done func(*Result, error)) {

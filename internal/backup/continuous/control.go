@@ -86,7 +86,10 @@ func (c *coordinator) startBackup(request *jorvikv1.StartContinuousBackupRequest
 			done(nil, status.Error(codes.FailedPrecondition, getErrorMessage(err)))
 			return
 		}
-		c.record = record{destination: destination{request.Url, header.ID, request.Recipient}, IsRunning: true, StartedAt: runtime.WallTime()}
+		c.record = record{
+			destination: destination{request.Url, header.ID, request.Recipient}, IsRunning: true, StartedAt: runtime.WallTime(),
+			AnsweredRequestIDs: c.record.AnsweredRequestIDs,
+		}
 		c.service.Logger.Info("continuous backup started", "url", request.Url)
 		c.rounds = startRounds(c)
 		c.respondWhenSaved(done)

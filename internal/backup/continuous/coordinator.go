@@ -22,6 +22,8 @@ type record struct {
 	// Every timestamp from RecoverableFromTS to RecoverableUntilTS can be restored. They may be an earlier chain's.
 	RecoverableFromTS, RecoverableUntilTS keyspace.Timestamp
 	Chain                                 chain
+	// AnsweredRequestIDs are those of the last starts and stops that have succeeded, oldest first.
+	AnsweredRequestIDs []uint64 `json:",omitzero"`
 }
 
 type destination struct {
@@ -69,10 +71,12 @@ func (c *coordinator) handleCall(request call, respond func(json.RawMessage)) {
 	case request.Start == nil && !request.IsStop:
 		done(c.getStatus(), nil)
 	case c.isControlling: // The caller repeats its request.
+	case c.isAnswered(request):
+		c.respondWhenSaved(done)
 	case request.IsStop:
-		c.stopBackup(done)
+		c.stopBackup(c.recordAnswer(request, done))
 	default:
-		c.startBackup(request.Start, done)
+		c.startBackup(request.Start, c.recordAnswer(request, done))
 	}
 }
 

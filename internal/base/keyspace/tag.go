@@ -27,7 +27,10 @@ func (t Timestamp) HasTag(clusterID uint64) bool {
 }
 
 // HasForeignTag reports whether t has a tag other than that of clusterID.
-func (t Timestamp) HasForeignTag(clusterID uint64) bool {
+func (t Timestamp) HasForeignTag(clusterID uint64) bool { return t.HasAnyTag() && !t.HasTag(clusterID) }
+
+// HasAnyTag reports whether t has the tag of some cluster.
+func (t Timestamp) HasAnyTag() bool {
 	offset := t.getBandOffset()
-	return tagRangeStart+2 <= offset && offset < 1<<bandBits-2 && !t.HasTag(clusterID)
+	return tagRangeStart+2 <= offset && offset < 1<<bandBits-2
 }

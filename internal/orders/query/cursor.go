@@ -50,7 +50,8 @@ func (r *Reader) waitForTag(fresh txn.ReadResult, taggedTS keyspace.Timestamp, d
 }
 
 // CheckCursorOrigin returns an OUT_OF_RANGE error unless cursor is 0, has this cluster's tag, or has no tag and
-// comes with this cluster's ID. clusterID is empty or zero if the caller gave none. It is valid once a shard has answered.
+// comes with this cluster's ID. clusterID is empty or zero if the caller gave none. It is never the call's header, in
+// which callers repeat whichever cluster they have reached. The result is valid once a shard has answered.
 func (r *Reader) CheckCursorOrigin(cursor keyspace.Timestamp, clusterID string) error {
 	ownID, firstTaggedTS := r.Metadata.GetClusterID(), r.Metadata.GetFirstTaggedTS()
 	// An oracle below cluster version 3 issued any counter, so an earlier cursor has no tag.
@@ -67,6 +68,15 @@ func (r *Reader) CheckCursorOrigin(cursor keyspace.Timestamp, clusterID string) 
 	}
 	return status.Errorf(codes.OutOfRange, "the cursor %d has no tag that names its cluster; pass the ID of the cluster that "+
 		"issued it in cluster_id (--cluster-id), or discard what was read and start again from 0", cursor)
+}
+
+// CheckSnapshotOrigin returns an OUT_OF_RANGE error if snapshotTS has another cluster's tag. Unlike a cursor, it is
+// judged at any age, because a cluster that is younger than snapshotTS would show its empty state.
+func (r *Reader) CheckSnapshotOrigin(snapshotTS keyspace.Timestamp) error {
+	if ownID := r.Metadata.GetClusterID(); snapshotTS.HasForeignTag(uint64(ownID)) && r.Metadata.GetFirstTaggedTS() != 0 {
+		return status.Errorf(codes.OutOfRange, "snapshot_ts %d is not from cluster %v; check the gateway's address", snapshotTS, ownID)
+	}
+	return nil
 }
 
 // NewFutureCursorError returns the OUT_OF_RANGE error of a cursor that the cluster has not reached.

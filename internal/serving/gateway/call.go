@@ -139,7 +139,7 @@ type changeListingRequest interface {
 func invokeChangeListing[Request changeListingRequest, Response any](ctx context.Context, g *Gateway, method asyncMethod[Request, Response], request Request) (*Response, error) {
 	response, err := invokePagedRead(ctx, g, security.RoleRead, method, request)
 	if err == nil {
-		err = g.phase.checkCursorOrigin(keyspace.Timestamp(request.GetChangedAfterTs()), getCursorClusterID(ctx, request.GetClusterId()))
+		err = g.phase.checkCursorOrigin(keyspace.Timestamp(request.GetChangedAfterTs()), request.GetClusterId())
 	}
 	return response, err
 }

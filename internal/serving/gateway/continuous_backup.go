@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
+	"math/rand/v2"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/backup/continuous"
@@ -13,6 +15,7 @@ func (s adminServer) getBackups() continuous.Client { return continuous.Client{M
 func (s adminServer) StartContinuousBackup(
 	ctx context.Context, request *jorvikv1.StartContinuousBackupRequest,
 ) (*jorvikv1.StartContinuousBackupResponse, error) {
+	request.RequestId = cmp.Or(request.RequestId, rand.Uint64()) // The gateway repeats its own sends too.
 	return invokeWrite(ctx, s.Gateway, security.RoleAdmin, s.getBackups().Start, request)
 }
 
@@ -25,6 +28,7 @@ func (s adminServer) GetContinuousBackup(
 func (s adminServer) StopContinuousBackup(
 	ctx context.Context, request *jorvikv1.StopContinuousBackupRequest,
 ) (*jorvikv1.StopContinuousBackupResponse, error) {
+	request.RequestId = cmp.Or(request.RequestId, rand.Uint64())
 	return invokeInAnyPhase(ctx, s.Gateway, security.RoleAdmin, s.getBackups().Stop, request)
 }
 

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/serving/clusterpin"
 )
 
@@ -31,15 +32,35 @@ func TestUntaggedCursorNeedsItsClusterID(t *testing.T) {
 		require.Equal(t, expected, f.sendHTTP("GET", path, "").statusCode, clusterID)
 	}
 	path := fmt.Sprint("/v1/orders?changed_after_ts=", cursor)
-	require.Equal(t, http.StatusOK, f.sendHTTP("GET", path, "", clusterpin.Header, ownID).statusCode)
+	require.Equal(t, http.StatusBadRequest, f.sendHTTP("GET", path, "", clusterpin.Header, ownID).statusCode)
 
-	f.sendClusterID()
+	// The Go client of 09c3f79 sends only the header, with the ID of whichever cluster it has reached.
+	f.ctx = metadata.AppendToOutgoingContext(f.ctx, clusterpin.Header, ownID)
+	f.requireCursorCode(codes.OutOfRange, cursor)
+	requireCode(f, codes.OutOfRange, f.ListLedgerEntries, &jorvikv1.ListLedgerEntriesRequest{ChangedAfterTs: cursor})
+	f.cursorClusterID = clusterpin.UnknownID
+	f.requireCursorCode(codes.OutOfRange, cursor)
+	f.cursorClusterID = ownID
 	f.requireCursorCode(codes.OK, cursor)
-	// The Go client sends the header by itself, and overrides it in this way.
-	requireCode(f, codes.OutOfRange, f.ListOrders, &jorvikv1.ListOrdersRequest{ChangedAfterTs: cursor, ClusterId: clusterpin.UnknownID})
 }
 
-// sendClusterID adds the cluster's header to the fixture's later gRPC calls.
-func (f *fixture) sendClusterID() {
-	f.ctx = metadata.AppendToOutgoingContext(f.ctx, clusterpin.Header, f.gateway.policy.ClusterID)
+func TestEveryReadRefusesASnapshotWithAnotherTag(t *testing.T) {
+	f := startFixture(t)
+	ownID := uint64(f.gateway.metadata.GetClusterID())
+	requireRefusals := func(ownTS uint64) {
+		foreignTS := uint64(keyspace.Timestamp(ownTS).WithTag(ownID + 100))
+		waitUntil(t, func() bool { return f.getFreshTS() > foreignTS })
+		for _, route := range []string{
+			"items", "items/lamp", "accounts", "accounts/alice", "coupons", "orders", "orders/o", "holds", "ledger", "sales/s/summary", "backup", "rowSummaries",
+		} {
+			response := f.sendHTTP("GET", fmt.Sprintf("/v1/%s?snapshot_ts=%d", route, foreignTS), "")
+			require.Equal(t, http.StatusBadRequest, response.statusCode, route)
+			require.Contains(t, response.body, "is not from cluster", route)
+		}
+		requireCode(f, codes.OutOfRange, f.ReadSnapshot, &jorvikv1.ReadSnapshotRequest{SnapshotTs: foreignTS})
+		callOK(f, f.ListItems, &jorvikv1.ListItemsRequest{SnapshotTs: ownTS})
+	}
+	requireRefusals(f.getFreshTS()) // The cluster is empty.
+	f.createCatalog(1, 100)
+	requireRefusals(f.placeOrder(newOrder("o")).CommitTs)
 }

@@ -45,6 +45,8 @@ type fixture struct {
 	closeGateway func() error
 	connection   *grpc.ClientConn
 	baseURL      string
+	// cursorClusterID is the cluster_id that requireCursorCode sends.
+	cursorClusterID string
 }
 
 // startFixture starts a gateway on a new cluster of one node.

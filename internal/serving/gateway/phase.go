@@ -156,13 +156,18 @@ func convertFreshReadError(err error) error {
 	return err
 }
 
-// checkSnapshot refuses a request or a response whose snapshot_ts precedes the cluster's history.
+// checkSnapshot refuses a request or a response whose snapshot_ts precedes the cluster's history, or is from another cluster.
 func (p *phaseGuard) checkSnapshot(message any) error {
-	snapshot, hasSnapshot := message.(interface{ GetSnapshotTs() uint64 })
-	if state := p.openState.Load(); hasSnapshot && state != nil {
-		return state.CheckSnapshot(keyspace.Timestamp(snapshot.GetSnapshotTs()))
+	snapshotTS, state := keyspace.Timestamp(getSnapshotTS(message)), p.openState.Load()
+	if state != nil {
+		if err := state.CheckSnapshot(snapshotTS); err != nil || snapshotTS == state.BackupTS {
+			return err
+		}
 	}
-	return nil
+	if !snapshotTS.HasAnyTag() {
+		return nil
+	}
+	return p.orders.CheckSnapshotOrigin(snapshotTS)
 }
 
 // checkCursor fails during a restore, and for a cursor that one has invalidated.

@@ -34,7 +34,7 @@ func TestRestoredClusterRefusesLaterTimestampsOfItsSource(t *testing.T) {
 		sourceTS := source.getFreshTS()
 		waitUntil(t, func() bool { return f.getFreshTS() > sourceTS })
 
-		f.sendClusterID()
+		f.cursorClusterID = f.gateway.policy.ClusterID
 		f.requireCursorCode(codes.OutOfRange, sourceTS)
 		requireCode(f, codes.OutOfRange, f.GetItem, &jorvikv1.GetItemRequest{ItemId: "lamp", SnapshotTs: sourceTS})
 		for _, ownTS := range []uint64{backup.SnapshotTs, commitTS - 1, commitTS, f.getFreshTS()} {

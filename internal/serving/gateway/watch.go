@@ -5,12 +5,10 @@ import (
 	"context"
 	"time"
 
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/network/security"
-	"github.com/jorvik-market/jorvik/internal/serving/clusterpin"
 	"github.com/jorvik-market/jorvik/internal/serving/gateway/admission"
 	"github.com/jorvik-market/jorvik/internal/serving/gateway/budget"
 	"github.com/jorvik-market/jorvik/internal/serving/gateway/traffic"
@@ -27,7 +25,7 @@ func (g *Gateway) watchOrders(ctx context.Context, request *jorvikv1.WatchOrders
 		return err
 	}
 	defer g.budget.StreamCount.Add(-1)
-	if err := g.phase.checkCursor(ctx, request.AfterTs, getCursorClusterID(ctx, request.ClusterId)); err != nil {
+	if err := g.phase.checkCursor(ctx, request.AfterTs, request.ClusterId); err != nil {
 		return err
 	}
 	watch, err := g.orders.WatchOrders(request)
@@ -85,9 +83,4 @@ func (g *Gateway) pauseWatch(ctx context.Context, delay time.Duration) error {
 		return admission.ErrDraining
 	}
 	return status.FromContextError(ctx.Err()).Err()
-}
-
-// getCursorClusterID returns the cluster that a call names as its cursor's: in the request's field, or else in the header.
-func getCursorClusterID(ctx context.Context, field string) string {
-	return cmp.Or(field, cmp.Or(metadata.ValueFromIncomingContext(ctx, clusterpin.Header)...))
 }

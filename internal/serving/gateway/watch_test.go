@@ -50,8 +50,8 @@ func receiveEnd(stream jorvikv1.OrderService_WatchOrdersClient) codes.Code {
 
 func (f *fixture) requireCursorCode(expected codes.Code, cursor uint64) {
 	f.t.Helper()
-	requireCode(f, expected, f.ListOrders, &jorvikv1.ListOrdersRequest{ChangedAfterTs: cursor})
-	_, err := callOK(f, f.WatchOrders, &jorvikv1.WatchOrdersRequest{AfterTs: cursor}).Recv()
+	requireCode(f, expected, f.ListOrders, &jorvikv1.ListOrdersRequest{ChangedAfterTs: cursor, ClusterId: f.cursorClusterID})
+	_, err := callOK(f, f.WatchOrders, &jorvikv1.WatchOrdersRequest{AfterTs: cursor, ClusterId: f.cursorClusterID}).Recv()
 	require.Equal(f.t, expected.String(), status.Code(err).String(), "cursor %d: %v", cursor, err)
 }
 
@@ -77,8 +77,8 @@ func TestChangesAfterACursorAreListedAndStreamed(t *testing.T) {
 		}
 		require.ElementsMatch(t, []string{"new", "old7"}, orderIDs)
 	}
-	f.sendClusterID()
-	require.Empty(t, callOK(f, f.ListOrders, &jorvikv1.ListOrdersRequest{ChangedAfterTs: captured.StateCommitTs}).Orders)
+	f.cursorClusterID = f.gateway.policy.ClusterID
+	require.Empty(t, callOK(f, f.ListOrders, &jorvikv1.ListOrdersRequest{ChangedAfterTs: captured.StateCommitTs, ClusterId: f.cursorClusterID}).Orders)
 
 	streamedCount := 0
 	for index := range uint32(3) {

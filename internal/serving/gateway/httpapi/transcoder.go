@@ -22,7 +22,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
-	"github.com/jorvik-market/jorvik/internal/serving/clusterpin"
 	"github.com/jorvik-market/jorvik/internal/serving/gateway/budget"
 )
 
@@ -49,7 +48,7 @@ func (s *Server) newTranscoder() http.Handler {
 		runtime.WithMarshalerOption(runtime.MIMEWildcard, &strictJSON{runtime.JSONPb{MarshalOptions: ResponseFormat}}),
 		runtime.WithUnescapingMode(runtime.UnescapingModeAllExceptReserved),
 		runtime.WithDisablePathLengthFallback(),
-		runtime.WithIncomingHeaderMatcher(func(key string) (string, bool) { return key, strings.EqualFold(key, clusterpin.Header) }),
+		runtime.WithIncomingHeaderMatcher(func(string) (string, bool) { return "", false }),
 		runtime.WithOutgoingHeaderMatcher(func(key string) (string, bool) { return key, key == CacheControlKey }),
 		runtime.WithWriteContentLength(),
 		runtime.WithMetadata(recordMethod),

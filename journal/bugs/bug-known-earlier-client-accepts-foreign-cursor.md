@@ -1,0 +1,15 @@
+# With the Go client of 09c3f79, another cluster's untagged cursor was accepted
+
+**Found by** an independent review of the [journal](../safe-defaults.md#untagged-cursors), which admitted it.
+
+**Symptom.** `export orders --changed-after-ts` of that release, with a `commit_ts` of another cluster, exited with 0 and skipped orders.
+
+**Cause.** An empty `cluster_id` defaulted to the header `jorvik-cluster-id`. That client fills it with whichever cluster it has reached, and so does every caller that echoes the header.
+
+**Fix.** The header only selects the cluster, and `cluster_id` alone names a cursor's origin. Telling the callers apart by their
+user agent or protocol was rejected, because the manual asks HTTP callers to echo the header too.
+
+**Cost.** A program that names an untagged cursor's cluster only in the header gets `OUT_OF_RANGE`, and must pass `cluster_id`.
+
+**Test.** `TestUntaggedCursorNeedsItsClusterID`, which used to require that the header is accepted. `TestRestoredClusterRefusesLaterTimestampsOfItsSource` and `TestChangesAfterACursorAreListedAndStreamed`
+now send the field in place of the header.
