@@ -153,7 +153,11 @@ func (s *backedUpSale) restoreAndCheck(t *testing.T, seed uint64, until time.Tim
 	}
 	w.RunFor(w.DrawDuration(0, time.Second))
 	require.False(t, result.IsFinished)
-	if result, err = c.restoreBackup(time.Time{}, nil); err != nil {
+	if !until.IsZero() {
+		_, err = c.restoreBackup(time.Time{}, nil)
+		require.ErrorContains(t, err, "resume that restore with --until "+until.UTC().Format(time.RFC3339Nano))
+	}
+	if result, err = c.restoreBackup(until, nil); err != nil {
 		return err
 	}
 	if !until.IsZero() {

@@ -185,7 +185,7 @@ func (c *cluster) startServerWith(s *server, prepare func()) {
 	process := s.Start()
 	prepare()
 	opened, err := node.Open(node.Config{
-		FastLayout: rules.FastLayout, AbandonRate: c.scenario.abandonRate, Backups: c.scenario.backups,
+		FastLayout: rules.FastLayout, AbandonRate: c.scenario.abandonRate, Backups: c.getBackupSettings(s),
 		Grouping: sales.Grouping, GetExpiry: schema.GetExpiry, GetResidency: schema.GetResidency, SummarizeRows: consistency.SummarizeRows,
 		NewExpirer: func(coordinator *txn.Coordinator, metadata *meta.Client) node.Expirer {
 			return expiry.NewExpirer(process, process.Logger(), coordinator, metadata, c.scenario.maxScanRows)

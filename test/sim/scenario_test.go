@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/backup/continuous"
+	"github.com/jorvik-market/jorvik/internal/backup/objectstore"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/disk/raftlog"
 	"github.com/jorvik-market/jorvik/internal/replication/replica"
@@ -27,6 +29,8 @@ type scenario struct {
 
 	// backups is nil unless the run has a continuous backup.
 	backups *continuous.Settings
+	// wrapBackupStore, unless nil, gives one server another view of the destination.
+	wrapBackupStore func(server keyspace.Address, store objectstore.Store) objectstore.Store
 
 	// usesMemoryEngine selects the engine that drops garbage at once over the production one.
 	usesMemoryEngine bool

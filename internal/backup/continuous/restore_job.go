@@ -3,6 +3,7 @@ package continuous
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -140,12 +141,12 @@ func (j *restoreJob) retryStep(step func(done func(error)), failureCount int, ne
 // start claims the cluster only after the backup's manifests, objects and identity have been checked.
 func (j *restoreJob) start() {
 	restorer := j.service.restorer
-	var claimedTS keyspace.Timestamp
+	var claim restore.Claim
 	var plan *archive.Plan
 	var ranges []keyspace.Range
 	steps := []func(done func(error)){
 		func(done func(error)) {
-			restorer.GetClaimedTS(func(timestamp keyspace.Timestamp, err error) { claimedTS = timestamp; done(err) })
+			restorer.GetClaim(func(stored restore.Claim, err error) { claim = stored; done(err) })
 		},
 		func(done func(error)) {
 			if j.request.SnapshotTs != 0 { // The last coordinator may have opened the cluster for this caller.
@@ -157,13 +158,16 @@ func (j *restoreJob) start() {
 		func(done func(error)) {
 			request, targetBytes := j.request, int64(objectsPerRange*j.service.ObjectBytes)
 			j.service.useStore(j.scope, request.Url, func(ctx context.Context, store objectstore.Store) (err error) {
-				if plan, err = planRestore(ctx, store, request, claimedTS); err == nil {
+				if plan, err = planRestore(ctx, store, request, claim); err == nil {
 					ranges = plan.Partition(listTables(), targetBytes)
 				}
 				return err
 			}, done)
 		},
-		func(done func(error)) { restorer.ClaimSource(plan.SnapshotTS, string(plan.ID), done) },
+		func(done func(error)) {
+			isLatest := j.request.Until == nil && j.request.SnapshotTs == 0
+			restorer.ClaimCluster(restore.Claim{SnapshotTS: plan.SnapshotTS, ArchiveID: string(plan.ID), IsLatest: isLatest}, done)
+		},
 		func(done func(error)) {
 			restorer.ReadRangeReceipts(bindResult(j.scope, func(receipts []restore.RangeReceipt, err error) { j.receipts = receipts; done(err) }))
 		},
@@ -180,16 +184,19 @@ func (j *restoreJob) runSteps(steps []func(done func(error)), next func()) {
 }
 
 func planRestore(
-	ctx context.Context, store objectstore.Store, request *jorvikv1.RestoreContinuousBackupRequest, claimedTS keyspace.Timestamp,
+	ctx context.Context, store objectstore.Store, request *jorvikv1.RestoreContinuousBackupRequest, claim restore.Claim,
 ) (plan *archive.Plan, err error) {
 	var until time.Time
 	if request.Until != nil {
 		until = request.Until.AsTime().Truncate(time.Millisecond)
 	}
-	snapshotTS := cmp.Or(keyspace.Timestamp(request.SnapshotTs), claimedTS)
-	if claimedTS != 0 && !until.IsZero() && !until.Equal(claimedTS.Time()) {
-		return nil, status.Errorf(codes.FailedPrecondition,
-			"the cluster has rows of %s; resume that restore, or use a new cluster", archive.FormatTime(claimedTS))
+	header, err := archive.ReadHeader(ctx, store)
+	if err != nil {
+		return nil, fmt.Errorf("no backup can be read there: %w", err)
+	}
+	snapshotTS, err := claim.SelectSnapshot(string(header.ID), until, keyspace.Timestamp(request.SnapshotTs))
+	if err != nil {
+		return nil, err
 	}
 	return archive.VerifySnapshot(ctx, store, until, snapshotTS, request.Identity)
 }
@@ -200,15 +207,16 @@ func (j *restoreJob) queueRanges(plan *archive.Plan, ranges []keyspace.Range) {
 		IsRestore: true, Identity: j.request.Identity,
 	}
 	for _, keys := range ranges {
-		if len(restore.ListMissingRanges(keys, j.receipts)) > 0 {
-			j.pendingRanges = append(j.pendingRanges, pendingRange{keys: keys})
+		// An earlier job may have had other ranges, and overlapping receipts would count their rows twice.
+		for _, missing := range restore.ListMissingRanges(keys, j.receipts) {
+			j.pendingRanges = append(j.pendingRanges, pendingRange{keys: missing})
 		}
 	}
 	// Adjacent ranges would all load one shard.
 	rand.New(j.service.Runtime).Shuffle(len(j.pendingRanges), func(a, b int) {
 		j.pendingRanges[a], j.pendingRanges[b] = j.pendingRanges[b], j.pendingRanges[a]
 	})
-	j.rangeCount, j.missingCount = len(ranges), len(j.pendingRanges)
+	j.rangeCount, j.missingCount = len(j.receipts)+len(j.pendingRanges), len(j.pendingRanges)
 	j.service.Logger.Info("restoring a continuous backup", "url", j.request.Url, "time", archive.FormatTime(plan.SnapshotTS),
 		"range_count", j.rangeCount, "missing_range_count", j.missingCount)
 	j.reportProgress()

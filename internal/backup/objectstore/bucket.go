@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"net/url"
 	"os"
@@ -50,8 +51,12 @@ func openBucket(location Location) (Store, error) {
 		return nil, err
 	}
 	transport.ResponseHeaderTimeout = responseTimeout
+	providers, err := listCredentialProviders()
+	if err != nil {
+		return nil, err
+	}
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
-		Creds: credentials.NewChainCredentials(listCredentialProviders()), Secure: isSecure, Transport: transport,
+		Creds: credentials.NewChainCredentials(providers), Secure: isSecure, Transport: transport,
 		Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")), MaxRetries: maxAttemptCount,
 	})
 	if err != nil {
@@ -61,12 +66,20 @@ func openBucket(location Location) (Store, error) {
 	return bucketStore{client: *client, runner: newRequestRunner(location), bucket: location.Bucket, prefix: prefix}, nil
 }
 
-func listCredentialProviders() []credentials.Provider {
+// listCredentialProviders fails if the named credentials file is unreadable, because the chain would silently use the next provider.
+func listCredentialProviders() ([]credentials.Provider, error) {
 	providers := []credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}
-	if strings.EqualFold(os.Getenv("AWS_EC2_METADATA_DISABLED"), "true") {
-		return providers
+	if path := os.Getenv("AWS_SHARED_CREDENTIALS_FILE"); path != "" {
+		if _, err := os.ReadFile(path); errors.Is(err, fs.ErrPermission) && os.Getenv("AWS_ACCESS_KEY_ID") == "" {
+			return nil, fmt.Errorf("AWS_SHARED_CREDENTIALS_FILE: %w", err)
+		}
+		// Without Filename, minio-go reads neither file if ~/.aws/config is inaccessible, as under systemd's ProtectHome.
+		providers = append(providers, &credentials.FileAWSCredentials{Filename: path})
 	}
-	return append(providers, &credentials.IAM{Client: &http.Client{Timeout: roleTimeout}})
+	if strings.EqualFold(os.Getenv("AWS_EC2_METADATA_DISABLED"), "true") {
+		return providers, nil
+	}
+	return append(providers, &credentials.IAM{Client: &http.Client{Timeout: roleTimeout}}), nil
 }
 
 func (b bucketStore) Put(ctx context.Context, name string, data []byte) error {

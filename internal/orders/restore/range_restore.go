@@ -1,7 +1,6 @@
 package restore
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 
@@ -19,8 +18,6 @@ import (
 // This file has the steps with which the servers restore a continuous backup, one range of keys at a time.
 
 var (
-	// The fence at sourceKey is the ID of the backup, because two backups may have a snapshot at one timestamp.
-	sourceKey = slices.Concat(schema.RestoreMarkerKey, []byte{2})
 	// The key of a RangeReceipt is rangeKeyStart and its range.
 	rangeKeyStart = slices.Concat(schema.RestoreMarkerKey, []byte{3})
 	rangeKeyEnd   = slices.Concat(schema.RestoreMarkerKey, []byte{4})
@@ -47,47 +44,6 @@ func (r *RangeReceipt) PrepareRows(snapshotTS keyspace.Timestamp, rows []kv.Row)
 		}
 	}
 	return appendSuspension(rows), nil
-}
-
-// GetClaimedTS returns the snapshot whose restore has begun, or zero.
-func (r *Restorer) GetClaimedTS(done func(keyspace.Timestamp, error)) {
-	r.Coordinator.Inspect(schema.RestoreMarkerKey, func(result txn.Result) {
-		switch reader := wire.NewReader(result.Value); result.Status {
-		case kv.StatusExists:
-			done(keyspace.Timestamp(reader.Uint64()), nil)
-		case kv.StatusNotFound:
-			done(0, nil)
-		case kv.StatusFenced:
-			done(0, errNotEmpty)
-		default:
-			done(0, apierror.ConvertFailure(result))
-		}
-	})
-}
-
-// ClaimSource succeeds if the cluster is empty, or its restore is that of snapshotTS from the backup with sourceID.
-func (r *Restorer) ClaimSource(snapshotTS keyspace.Timestamp, sourceID string, done func(error)) {
-	if err := ValidateBackupSnapshot(snapshotTS, r.Runtime.WallTime()); err != nil {
-		done(apierror.NewInvalidError("%v", err))
-		return
-	}
-	r.claimCluster(snapshotTS, func(err error) {
-		if err != nil {
-			done(err)
-			return
-		}
-		r.Coordinator.Fence(sourceKey, []byte(sourceID), func(result txn.Result) {
-			switch {
-			case result.Status != kv.StatusFenced:
-				done(apierror.ConvertFailure(result))
-			case !bytes.Equal(result.Value, []byte(sourceID)):
-				done(status.Errorf(codes.FailedPrecondition,
-					"the cluster has rows of the backup with the ID %s, and this one has %s; use a new cluster", result.Value, sourceID))
-			default:
-				done(nil)
-			}
-		})
-	})
 }
 
 // WriteRangeReceipt must follow the range's rows.

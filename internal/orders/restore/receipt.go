@@ -125,17 +125,17 @@ func (r *Restorer) checkReceipts(rowCount *uint64, done func(error)) {
 	})
 }
 
-// readReceivedRuns returns the runs of numbered rows, and those of indexed rows at least through the first missing one.
+// readReceivedRuns returns the runs of numbered and of indexed rows, at least through the first missing row of each partition.
 func (r *Restorer) readReceivedRuns(done func([]rowRun, error)) {
-	var runs []rowRun
+	received := receivedRows{partitions: map[partitionID]*receivedPartition{}}
 	deadline := r.Runtime.Now() + maxPrefixScanDuration
-	r.scanReceipts(receiptKeyStart, receiptKeyEnd, func(reader *wire.Reader) { runs = append(runs, readRowRun(reader)) }, func(err error) {
+	r.scanReceipts(receiptKeyStart, receiptKeyEnd, func(reader *wire.Reader) { received.add(readRowRun(reader)) }, func(err error) {
 		if err != nil {
 			done(nil, err)
 			return
 		}
-		indexed := slices.DeleteFunc(slices.Clone(runs), func(run rowRun) bool { return !run.isIndexed() })
-		scan := &prefixScan{r, mergeRuns(indexed), deadline, func(indexed []rowRun, err error) { done(append(runs, indexed...), err) }}
+		prefixes := received.listPrefixes()
+		scan := &prefixScan{r, mergeRuns(received.indexed), deadline, func(indexed []rowRun, err error) { done(append(prefixes, indexed...), err) }}
 		scan.scanPage(nil, 0)
 	})
 }

@@ -1,21 +1,16 @@
 package restore
 
 import (
-	"bytes"
-
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
-	"github.com/jorvik-market/jorvik/internal/base/wire"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/kv/txn"
 	"github.com/jorvik-market/jorvik/internal/orders/apierror"
 	"github.com/jorvik-market/jorvik/internal/orders/schema"
 )
-
-var errNotEmpty = status.Error(codes.FailedPrecondition, "the cluster has received writes; restore needs an empty cluster")
 
 // Restore implements AdminService.Restore.
 func (r *Restorer) Restore(request *jorvikv1.RestoreRequest, done func(*jorvikv1.RestoreResponse, error)) {
@@ -36,7 +31,7 @@ func (r *Restorer) Restore(request *jorvikv1.RestoreRequest, done func(*jorvikv1
 		}
 		done(&jorvikv1.RestoreResponse{}, nil)
 	}
-	r.claimCluster(snapshotTS, func(err error) {
+	r.ClaimCluster(Claim{SnapshotTS: snapshotTS}, func(err error) {
 		if err != nil {
 			respond(err)
 			return
@@ -94,47 +89,6 @@ func (r *Restorer) CheckRestoring(done func(error)) {
 			)
 		}
 		done(err)
-	})
-}
-
-// claimCluster succeeds if the cluster has the marker of this backup, or has no
-// marker and now gets it. The oracle passes snapshotTS before the marker exists.
-func (r *Restorer) claimCluster(snapshotTS keyspace.Timestamp, done func(error)) {
-	marker := wire.AppendUint64(nil, snapshotTS)
-	checkMarker := func(result txn.Result) {
-		switch {
-		case result.Status == kv.StatusCommitted, result.Status == kv.StatusExists && bytes.Equal(result.Value, marker):
-			done(nil)
-		case result.Status == kv.StatusExists:
-			done(
-				status.Errorf(
-					codes.FailedPrecondition,
-					"the cluster was restored from a backup other than that of snapshot_ts %d",
-					snapshotTS,
-				),
-			)
-		case result.Status == kv.StatusFenced:
-			done(errNotEmpty)
-		default:
-			done(apierror.ConvertFailure(result))
-		}
-	}
-	insertMarker := func(err error) {
-		if err != nil {
-			done(apierror.ConvertError(err))
-			return
-		}
-		r.Coordinator.Submit([]txn.Transaction{{
-			Mutations: []kv.Mutation{{Kind: kv.Insert, Key: schema.RestoreMarkerKey, Value: marker}},
-			Handler:   txn.FinishFunc(checkMarker),
-		}})
-	}
-	r.Coordinator.Inspect(schema.RestoreMarkerKey, func(result txn.Result) {
-		if result.Status != kv.StatusNotFound {
-			checkMarker(result)
-			return
-		}
-		r.Metadata.AdvanceTimestamps(snapshotTS, insertMarker)
 	})
 }
 

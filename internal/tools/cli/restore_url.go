@@ -17,7 +17,7 @@ type restoreURLFlags struct{ until, identityPath string }
 
 func addRestoreURLFlags(cmd *cobra.Command) *restoreURLFlags {
 	f := new(restoreURLFlags)
-	cmd.Flags().StringVar(&f.until, "until", "", "with a URL, the `TIME` to restore, in RFC 3339 form (default the latest)")
+	cmd.Flags().StringVar(&f.until, "until", "", "with a URL, the `TIME` to restore, in RFC 3339 form (default the latest; repeat it to resume)")
 	cmd.Flags().StringVar(&f.identityPath, "identity", "", "with a URL, the age identity `FILE` that decrypts it")
 	return f
 }
