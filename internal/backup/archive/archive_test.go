@@ -88,13 +88,13 @@ func (a *testArchive) requireWindows(until time.Time, expected ...Window) {
 }
 
 func TestPlanCountsEachTimestampOnce(t *testing.T) {
-	// A deposed coordinator has written the windows that end at 25 and at 35.
+	// A deposed coordinator of c7968569 has written the windows that end at 25 and at 35.
 	a := newArchive(t, "a").writeWindows(0, 10, 10, 20, 20, 25, 20, 30, 20, 35, 30, 40, 0, 40, 40, 50)
 	a.requireWindows(time.Time{}, getWindow(0, 40), getWindow(40, 50))
 	a.requireWindows(getTime(50), getWindow(0, 40), getWindow(40, 50))
 	lastOfMillisecond := keyspace.NewTimestamp(getTime(37)) + 1<<16 - 2
 	a.requireWindows(getTime(37).Add(time.Microsecond),
-		getWindow(0, 10), getWindow(10, 20), getWindow(20, 35), Window{getTimestamp(35), lastOfMillisecond})
+		getWindow(0, 10), getWindow(10, 20), getWindow(20, 30), Window{getTimestamp(30), lastOfMillisecond})
 	for _, outside := range []time.Time{getTime(10).Add(-time.Millisecond), getTime(50).Add(time.Millisecond), time.Unix(-1, 0)} {
 		_, err := a.verify(outside)
 		require.ErrorIs(t, err, ErrNotRecoverable)

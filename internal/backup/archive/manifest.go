@@ -7,10 +7,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/backup/objectstore"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/disk/durable"
 )
 
 // formatVersion is that of the header, and covers everything in the archive.
@@ -18,10 +20,11 @@ const formatVersion = 1
 
 // The names in an archive.
 const (
-	headerName       = "header"
-	basesDirectory   = "bases"
-	changesDirectory = "changes"
-	dataDirectory    = "data"
+	headerName        = "header"
+	basesDirectory    = "bases"
+	changesDirectory  = "changes"
+	dataDirectory     = "data"
+	progressDirectory = "progress"
 )
 
 // The errors of reading an archive, besides objectstore.ErrNotFound.
@@ -30,6 +33,8 @@ var (
 	ErrDamaged = errors.New("the object is damaged, or belongs to another backup")
 	// ErrNotRecoverable reports a time for which the archive has no snapshot.
 	ErrNotRecoverable = errors.New("not recoverable")
+	// ErrForked accompanies ErrNotRecoverable if two histories have written to the archive.
+	ErrForked = errors.New("the backup forks")
 	// ErrNoIdentity reports an encrypted object for which the caller has no key.
 	ErrNoIdentity = errors.New("the object is encrypted, and no identity matches")
 )
@@ -78,8 +83,10 @@ type Manifest struct {
 	ID ID `json:"backup_id"`
 	Window
 	// Recipient is the public key for which the objects are encrypted, if any.
-	Recipient string   `json:"recipient,omitzero"`
-	Objects   []Object `json:"objects"`
+	Recipient string `json:"recipient,omitzero"`
+	// AwaitsBase marks a window that was written before the first base of its chain was complete.
+	AwaitsBase bool     `json:"awaits_base,omitzero"`
+	Objects    []Object `json:"objects"`
 }
 
 // WriteManifest completes a window.
@@ -111,16 +118,25 @@ func readManifests(ctx context.Context, store objectstore.Store, id ID, windows 
 	return manifests, nil
 }
 
-// Create starts an archive in an empty store.
-func Create(ctx context.Context, store objectstore.Store, id ID, clusterID string) error {
+// CheckEmpty fails unless the store can take a new archive.
+func CheckEmpty(ctx context.Context, store objectstore.Store) error {
 	entries, err := store.List(ctx, "", "")
 	if err != nil {
 		return err
 	}
 	for _, entry := range entries {
-		if entry.Name != "lost+found" { // The root of a volume has it.
+		isInterruptedHeader := strings.HasPrefix(entry.Name, headerName+".") && strings.HasSuffix(entry.Name, durable.TemporarySuffix)
+		if !isInterruptedHeader && entry.Name != "lost+found" { // The root of a volume has it.
 			return fmt.Errorf("it holds %q, and no backup; name an empty directory or prefix", entry.Name)
 		}
+	}
+	return nil
+}
+
+// Create starts an archive in an empty store. Its write can take effect after it has failed, so a repeat needs the same id.
+func Create(ctx context.Context, store objectstore.Store, id ID, clusterID string) error {
+	if err := CheckEmpty(ctx, store); err != nil {
+		return err
 	}
 	return store.Put(ctx, headerName, encodeDocument(Header{FormatVersion: formatVersion, ID: id, ClusterID: clusterID}))
 }

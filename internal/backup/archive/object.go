@@ -26,6 +26,8 @@ type Object struct {
 	End   keyspace.Position `json:"end"`
 	// IsSorted marks records that are sorted by key. Such objects do not overlap within a manifest.
 	IsSorted bool `json:"is_sorted,omitzero"`
+	// ContinuesShard marks an unsorted object whose Start is within a shard that was captured in several parts.
+	ContinuesShard bool `json:"continues_shard,omitzero"`
 	// Size and Digest are those of the stored bytes. RecordBytes is the size of the records.
 	Size        int64  `json:"size"`
 	Digest      string `json:"sha256"`
@@ -110,22 +112,37 @@ func computeDigest(stored []byte) string {
 
 // ReadObjects verifies each object, and returns its records.
 func ReadObjects(ctx context.Context, store objectstore.Store, objects []PlannedObject, identities []age.Identity) ([][]byte, error) {
+	return readObjects(ctx, store, objects, func(object *PlannedObject, stored []byte) ([]byte, error) {
+		return decodeObject(object, stored, identities)
+	})
+}
+
+func readObjects(
+	ctx context.Context, store objectstore.Store, objects []PlannedObject, decode func(*PlannedObject, []byte) ([]byte, error),
+) ([][]byte, error) {
 	names := make([]string, len(objects))
 	for index := range objects {
 		names[index] = objects[index].Name
 	}
 	contents, err := store.Get(ctx, names...)
 	for index := 0; err == nil && index < len(objects); index++ {
-		if contents[index], err = decodeObject(&objects[index], contents[index], identities); err != nil {
+		if contents[index], err = decode(&objects[index], contents[index]); err != nil {
 			err = fmt.Errorf("%s: %w", names[index], err)
 		}
 	}
 	return contents, err
 }
 
+func (o *Object) checkDigest(stored []byte) error {
+	if computeDigest(stored) != o.Digest {
+		return fmt.Errorf("%w: its SHA-256 digest is not the one in the manifest", ErrDamaged)
+	}
+	return nil
+}
+
 func decodeObject(object *PlannedObject, stored []byte, identities []age.Identity) (records []byte, err error) {
-	if computeDigest(stored) != object.Digest {
-		return nil, fmt.Errorf("%w: its SHA-256 digest is not the one in the manifest", ErrDamaged)
+	if err := object.checkDigest(stored); err != nil {
+		return nil, err
 	}
 	if object.Recipient != "" {
 		reader, err := age.Decrypt(bytes.NewReader(stored), identities...)

@@ -3,21 +3,28 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/backup/objectstore"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 )
 
-// manifestBatchSize bounds the encoded manifests in memory.
-const manifestBatchSize = 256
+// These bound the encoded manifests and the objects in memory.
+const (
+	manifestBatchSize = 256
+	objectBatchSize   = 16
+)
 
 // Plan lists the objects whose changes add up to one snapshot.
 type Plan struct {
-	ID                 ID
-	BaseTS, SnapshotTS keyspace.Timestamp
+	ID ID
+	Path
+	// Fallbacks lead to the same snapshot from earlier bases, newest first.
+	Fallbacks []Path
 	// Sorted holds the base's sorted objects, in the order of their keys.
 	Sorted, Unsorted []PlannedObject
 }
@@ -29,31 +36,37 @@ type PlannedObject struct {
 	Recipient string
 }
 
-// ReadPlan reads and verifies the manifests that the snapshot at snapshotTS needs.
-func ReadPlan(ctx context.Context, store objectstore.Store, snapshotTS keyspace.Timestamp) (*Plan, error) {
-	header, err := ReadHeader(ctx, store)
+// listChain returns the windows of the path, in order.
+func (p Path) listChain(ctx context.Context, store objectstore.Store) (chain []Window, err error) {
+	if p.SnapshotTS == p.BaseTS {
+		return nil, nil
+	}
+	windows, err := listWindows(ctx, store, changesDirectory, p.BaseTS)
 	if err != nil {
 		return nil, err
 	}
-	bases, err := ListBases(ctx, store)
+	chain = []Window{p.Last}
+	for _, window := range slices.Backward(windows) {
+		if window.UntilTS == chain[len(chain)-1].AfterTS {
+			chain = append(chain, window)
+		}
+	}
+	if slices.Reverse(chain); chain[0].AfterTS > p.BaseTS {
+		return nil, fmt.Errorf("the manifest before %s: %w", chain[0].getManifestName(), objectstore.ErrNotFound)
+	}
+	return chain, nil
+}
+
+// ReadPlan reads and verifies the manifests of a path in the archive id.
+func ReadPlan(ctx context.Context, store objectstore.Store, id ID, path Path) (*Plan, error) {
+	chain, err := path.listChain(ctx, store)
 	if err != nil {
 		return nil, err
 	}
-	plan := &Plan{ID: header.ID, BaseTS: findBase(bases, snapshotTS), SnapshotTS: snapshotTS}
-	if plan.BaseTS == 0 {
-		return nil, fmt.Errorf("%w at or before %s", errNoBase, FormatTime(snapshotTS))
-	}
-	windows, err := listWindows(ctx, store, changesDirectory, plan.BaseTS)
-	if err != nil {
-		return nil, err
-	}
-	chain, err := findChain(windows, plan.BaseTS, snapshotTS)
-	if err != nil {
-		return nil, err
-	}
+	plan, snapshotTS := &Plan{ID: id, Path: path}, path.SnapshotTS
 	var reachedTS keyspace.Timestamp
 	for batch := range slices.Chunk(slices.Insert(chain, 0, Window{UntilTS: plan.BaseTS}), manifestBatchSize) {
-		manifests, err := readManifests(ctx, store, header.ID, batch)
+		manifests, err := readManifests(ctx, store, id, batch)
 		if err != nil {
 			return nil, err
 		}
@@ -126,7 +139,9 @@ func (p *Plan) Partition(tables []keyspace.Range, targetBytes int64) (parts []ke
 	for _, table := range tables {
 		selected, starts := p.Select(table), []keyspace.Position{table.Start, table.End}
 		for index := range selected.Unsorted {
-			starts = append(starts, selected.Unsorted[index].Start)
+			if object := &selected.Unsorted[index]; !object.ContinuesShard {
+				starts = append(starts, object.Start)
+			}
 		}
 		slices.Sort(starts)
 		starts = slices.Compact(starts)
@@ -155,46 +170,95 @@ func (p *Plan) divide(keys keyspace.Range, targetBytes int64) (parts []keyspace.
 	return append(parts, keys)
 }
 
-// VerifySnapshot returns the plan of snapshotTS, or if that is zero of findSnapshot. It checks that every
-// object exists, and that identity, which is the text of an age identity file, decrypts one of each recipient.
+// VerifySnapshot returns the plan of snapshotTS, or if that is zero of the time until, or else of the latest time. It checks
+// that every object exists, and that identity, which is the text of an age identity file, decrypts one of each recipient.
 func VerifySnapshot(
 	ctx context.Context, store objectstore.Store, until time.Time, snapshotTS keyspace.Timestamp, identity string,
 ) (*Plan, error) {
+	header, err := ReadHeader(ctx, store)
+	if err != nil {
+		return nil, fmt.Errorf("no backup can be read there: %w", err)
+	}
+	catalog, err := ReadCatalog(ctx, store)
+	if err != nil {
+		return nil, err
+	}
+	if snapshotTS == 0 {
+		if snapshotTS, err = catalog.findSnapshot(ctx, store, header.ID, until); err != nil {
+			return nil, err
+		}
+	}
+	paths, err := catalog.listPaths(snapshotTS)
+	if err != nil {
+		return nil, err
+	}
+	return VerifyPaths(ctx, store, header.ID, paths, identity)
+}
+
+// IsDamage reports an error that another path to the snapshot may avoid.
+func IsDamage(err error) bool {
+	return errors.Is(err, ErrDamaged) || errors.Is(err, objectstore.ErrNotFound)
+}
+
+// VerifyPaths returns the plan of the first of paths that passes the checks of VerifySnapshot. Otherwise it names the first damage.
+func VerifyPaths(ctx context.Context, store objectstore.Store, id ID, paths []Path, identity string) (*Plan, error) {
 	identities, err := ParseIdentities(identity)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := ReadHeader(ctx, store); err != nil {
-		return nil, fmt.Errorf("no backup can be read there: %w", err)
-	}
-	if snapshotTS == 0 {
-		if snapshotTS, err = findSnapshot(ctx, store, until); err != nil {
-			return nil, err
+	var damageErr error
+	for index, path := range paths {
+		plan, err := ReadPlan(ctx, store, id, path)
+		if err == nil {
+			plan.Fallbacks = paths[index+1:]
+			err = plan.checkObjects(ctx, store)
 		}
+		if err == nil {
+			_, err = ReadObjects(ctx, store, plan.listSamples(), identities)
+		}
+		if !IsDamage(err) {
+			return plan, err
+		}
+		damageErr = cmp.Or(damageErr, err)
 	}
-	plan, err := ReadPlan(ctx, store, snapshotTS)
-	if err != nil {
-		return nil, err
-	}
-	if err := plan.checkObjects(ctx, store); err != nil {
-		return nil, err
-	}
-	_, err = ReadObjects(ctx, store, plan.listSamples(), identities)
-	return plan, err
+	return nil, damageErr
 }
 
 // VerifyObjects reads and decrypts every object, and passes the size of each batch to onProgress.
+// As in a restore, a damaged base replaces the plan with that of an earlier one.
 func (p *Plan) VerifyObjects(ctx context.Context, store objectstore.Store, identity string, onProgress func(count int)) error {
-	const batchSize = 16
 	identities, err := ParseIdentities(identity)
 	if err != nil {
 		return err
 	}
-	for batch := range slices.Chunk(slices.Concat(p.Sorted, p.Unsorted), batchSize) {
-		if _, err := ReadObjects(ctx, store, batch, identities); err != nil {
+	for batch := range slices.Chunk(slices.Concat(p.Sorted, p.Unsorted), objectBatchSize) {
+		if _, err := ReadObjects(ctx, store, batch, identities); IsDamage(err) && len(p.Fallbacks) > 0 && p.IsBaseNamedIn(err.Error()) {
+			fallback, fallbackErr := VerifyPaths(ctx, store, p.ID, p.Fallbacks, identity)
+			if fallbackErr != nil {
+				return fmt.Errorf("%w; from an earlier base: %w", err, fallbackErr)
+			}
+			*p = *fallback
+			return p.VerifyObjects(ctx, store, identity, onProgress)
+		} else if err != nil {
 			return err
 		}
 		onProgress(len(batch))
+	}
+	return nil
+}
+
+// IsBaseNamedIn reports whether an error's message, which may be another process's, names an object or the manifest of the path's base.
+func (p Path) IsBaseNamedIn(message string) bool {
+	return strings.Contains(message, Window{UntilTS: p.BaseTS}.getName(""))
+}
+
+// checkDigests reads every object. It needs no identity.
+func (p *Plan) checkDigests(ctx context.Context, store objectstore.Store) error {
+	for batch := range slices.Chunk(slices.Concat(p.Sorted, p.Unsorted), objectBatchSize) {
+		_, err := readObjects(ctx, store, batch, func(object *PlannedObject, stored []byte) ([]byte, error) { return nil, object.checkDigest(stored) })
+		if err != nil {
+			return err
+		}
 	}
 	return nil
 }

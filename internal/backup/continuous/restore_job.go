@@ -40,7 +40,9 @@ type restoreJob struct {
 	polledAt time.Duration
 
 	// The following are set once the cluster is claimed.
-	template      task
+	template task
+	// fallbacks lead to the template's snapshot from earlier bases.
+	fallbacks     []archive.Path
 	rangeCount    int
 	receipts      []restore.RangeReceipt
 	pendingRanges []pendingRange
@@ -204,8 +206,9 @@ func planRestore(
 func (j *restoreJob) queueRanges(plan *archive.Plan, ranges []keyspace.Range) {
 	j.template = task{
 		Destination: destination{URL: j.request.Url, BackupID: plan.ID}, Window: archive.Window{UntilTS: plan.SnapshotTS},
-		IsRestore: true, Identity: j.request.Identity,
+		Path: new(plan.Path), IsRestore: true, Identity: j.request.Identity,
 	}
+	j.fallbacks = plan.Fallbacks
 	for _, keys := range ranges {
 		// An earlier job may have had other ranges, and overlapping receipts would count their rows twice.
 		for _, missing := range restore.ListMissingRanges(keys, j.receipts) {
@@ -253,7 +256,11 @@ func (j *restoreJob) restoreRange(pending pendingRange, address keyspace.Address
 	sent.Keys = pending.keys
 	j.runningCounts[address]++
 	j.service.runTask(j.scope, address, sent, func(result *taskResult, err error) {
-		if j.runningCounts[address]--; err != nil {
+		if j.runningCounts[address]--; err != nil && j.avoidDamagedBase(*sent.Path, err) {
+			j.pendingRanges = append(j.pendingRanges, pending)
+			j.dispatchRanges()
+			return
+		} else if err != nil {
 			j.handleFailure(err, pending.failureCount, func() {
 				j.pendingRanges = append(j.pendingRanges, pendingRange{pending.keys, pending.failureCount + 1, address})
 				j.dispatchRanges()
@@ -266,6 +273,19 @@ func (j *restoreJob) restoreRange(pending pendingRange, address keyspace.Address
 			j.openIfComplete()
 		})
 	})
+}
+
+// avoidDamagedBase reports whether err is damage in the base of failed, which later tasks replace with an earlier one.
+// Both give the same rows, so the finished ranges stay valid.
+func (j *restoreJob) avoidDamagedBase(failed archive.Path, err error) bool {
+	if getErrorCode(err) != codes.DataLoss || !failed.IsBaseNamedIn(getErrorMessage(err)) {
+		return false
+	}
+	if *j.template.Path == failed && len(j.fallbacks) > 0 {
+		j.template.Path, j.fallbacks = &j.fallbacks[0], j.fallbacks[1:]
+		j.service.Logger.Warn("the restore continues from an earlier base", "base_time", archive.FormatTime(j.template.Path.BaseTS), "error", getErrorMessage(err))
+	}
+	return *j.template.Path != failed
 }
 
 // openIfComplete waits until the caller knows the snapshot. Its retry could otherwise take its own restore for an earlier one.

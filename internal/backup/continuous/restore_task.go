@@ -11,7 +11,6 @@ import (
 	"github.com/jorvik-market/jorvik/internal/backup/archive"
 	"github.com/jorvik-market/jorvik/internal/backup/merge"
 	"github.com/jorvik-market/jorvik/internal/backup/objectstore"
-	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
 
@@ -32,18 +31,18 @@ const (
 // sharedPlan spares each task of one restore the reading of all manifests.
 type sharedPlan struct {
 	destination
-	snapshotTS keyspace.Timestamp
-	read       func() (*archive.Plan, error)
+	path archive.Path
+	read func() (*archive.Plan, error)
 }
 
 func (s *Service) getSharedPlan(t *task, store objectstore.Store) *sharedPlan {
-	target, snapshotTS := t.Destination, t.Window.UntilTS
-	if s.sharedPlan == nil || s.sharedPlan.destination != target || s.sharedPlan.snapshotTS != snapshotTS {
-		s.sharedPlan = &sharedPlan{target, snapshotTS, sync.OnceValues(func() (*archive.Plan, error) {
+	target, path := t.Destination, *t.Path
+	if s.sharedPlan == nil || s.sharedPlan.destination != target || s.sharedPlan.path != path {
+		s.sharedPlan = &sharedPlan{target, path, sync.OnceValues(func() (*archive.Plan, error) {
 			if err := archive.CheckID(s.ctx, store, target.BackupID); err != nil {
 				return nil, err
 			}
-			return archive.ReadPlan(s.ctx, store, snapshotTS)
+			return archive.ReadPlan(s.ctx, store, target.BackupID, path)
 		})}
 	}
 	return s.sharedPlan

@@ -37,6 +37,7 @@ var maxRunningCounts = [kindCount]int{kindChanges: 4, kindBase: 2, kindRestore: 
 // task asks a server to capture Window, to restore the snapshot at its UntilTS, or to write Manifest. Each poll repeats it.
 type task struct {
 	ID          taskID
+	Path        *archive.Path `json:",omitzero"` // Only a restore has one.
 	Destination destination
 	Keys        keyspace.Range
 	Window      archive.Window

@@ -1,0 +1,164 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/jorvik-market/jorvik/internal/backup/objectstore"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+)
+
+const (
+	// A directory holds claimsPerDirectory positions, because a file system can only list all of one.
+	claimsPerDirectory    = 1024
+	claimDirectoryFormat  = "claims-%010d"
+	claimFormat           = "%020d-%020d-%016x"
+	claimPositionFormat   = "%020d"
+	otherWriterSuggestion = "a copy of this cluster, or this cluster before its disks went back in time"
+)
+
+// ErrOtherWriter reports an archive that another history has extended.
+var ErrOtherWriter = errors.New("the destination has later changes of another history")
+
+// Claim is the right to extend an archive to UntilTS. A cluster and its copies have the same IDs, so only the claims
+// tell their histories apart. The writer replicates a claim after it has sealed every shard at UntilTS, and before
+// Acquire. Whichever copy knows a claim thus has the same changes up to its UntilTS.
+type Claim struct {
+	// Position counts from 1. With Position 0, the Claim only describes the end of an archive without claims.
+	Position uint64
+	// Token is random.
+	Token uint64
+	// The writer has no base between PreviousTS and UntilTS.
+	PreviousTS, UntilTS keyspace.Timestamp
+}
+
+// GetSuccessor returns the claim for the manifest of a window that ends after c.
+func (c Claim) GetSuccessor(window Window, token uint64) Claim {
+	return Claim{Position: c.Position + 1, Token: token, PreviousTS: max(c.UntilTS, window.AfterTS), UntilTS: window.UntilTS}
+}
+
+func (c Claim) getDirectory() string {
+	return fmt.Sprintf(claimDirectoryFormat, c.Position/claimsPerDirectory)
+}
+
+func (c Claim) getName() string {
+	return c.getDirectory() + "/" + fmt.Sprintf(claimFormat, c.Position, uint64(c.UntilTS), c.Token)
+}
+
+// parseClaim leaves PreviousTS zero.
+func parseClaim(directory, name string) (claim Claim, isValid bool) {
+	_, err := fmt.Sscanf(name, directory+"/"+claimFormat, &claim.Position, &claim.UntilTS, &claim.Token)
+	return claim, err == nil && claim.getName() == name
+}
+
+// listClaims returns the claims of directory from firstPosition on, sorted by position.
+func listClaims(ctx context.Context, store objectstore.Store, directory string, firstPosition uint64) (claims []Claim, err error) {
+	entries, err := store.List(ctx, directory, directory+"/"+fmt.Sprintf(claimPositionFormat, firstPosition))
+	for _, entry := range entries {
+		if claim, isValid := parseClaim(directory, entry.Name); isValid {
+			claims = append(claims, claim)
+		}
+	}
+	return claims, err
+}
+
+// listClaimDirectories returns the directories that may have a position from that of first on, in order.
+func listClaimDirectories(ctx context.Context, store objectstore.Store, first Claim) (directories []string, err error) {
+	entries, err := store.List(ctx, "", "")
+	for _, entry := range entries {
+		var index uint64
+		if _, err := fmt.Sscanf(entry.Name, claimDirectoryFormat, &index); err == nil && entry.Name >= first.getDirectory() {
+			directories = append(directories, entry.Name)
+		}
+	}
+	return directories, err
+}
+
+func newOtherWriterError(untilTS keyspace.Timestamp) error {
+	return fmt.Errorf("%w, until %s or later: that of %s", ErrOtherWriter, FormatTime(untilTS), otherWriterSuggestion)
+}
+
+// Acquire writes the claim, and fails with ErrOtherWriter unless it is the only one for its position. Of two writers,
+// the second to list sees the first one's claim, however late either write takes effect. It is safe to repeat.
+func (c Claim) Acquire(ctx context.Context, store objectstore.Store) error {
+	if err := store.Put(ctx, c.getName(), []byte("\n")); err != nil {
+		return err
+	}
+	claims, err := listClaims(ctx, store, c.getDirectory(), c.Position)
+	if err != nil {
+		return err
+	}
+	for _, listed := range claims {
+		if listed.Position == c.Position && listed.getName() != c.getName() {
+			return newOtherWriterError(listed.UntilTS)
+		}
+	}
+	if len(claims) == 0 || claims[0].Position != c.Position {
+		return fmt.Errorf("the listing lacks %s, which has just been written; the storage must list each object at once", c.getName())
+	}
+	// A prune deletes the other writer's claim only behind a later base.
+	bases, err := ListBases(ctx, store)
+	for _, baseTS := range bases {
+		if baseTS > c.PreviousTS && baseTS != c.UntilTS {
+			return newOtherWriterError(baseTS)
+		}
+	}
+	return err
+}
+
+// SettleClaims acquires the open claims, which end with last, so that no late write of one contests a later claim.
+// It returns last, or the position before the first one that another writer has.
+func SettleClaims(ctx context.Context, store objectstore.Store, last Claim, open []Claim) (Claim, error) {
+	for _, claim := range open {
+		if err := claim.Acquire(ctx, store); errors.Is(err, ErrOtherWriter) {
+			return Claim{Position: claim.Position - 1, UntilTS: last.UntilTS}, nil
+		} else if err != nil {
+			return last, err
+		}
+	}
+	return last, nil
+}
+
+// ReadEnd returns last if the archive has nothing that follows it. Otherwise it returns the claim after
+// which a new chain of windows can start: the last position, with the highest timestamp.
+func ReadEnd(ctx context.Context, store objectstore.Store, last Claim) (Claim, error) {
+	end := Claim{Position: last.Position, UntilTS: last.UntilTS}
+	directories, err := listClaimDirectories(ctx, store, last)
+	for index := len(directories) - 1; err == nil && index >= 0 && end.Position == last.Position; index-- {
+		var claims []Claim
+		claims, err = listClaims(ctx, store, directories[index], last.Position+1)
+		for _, claim := range claims {
+			end.Position, end.UntilTS = claim.Position, max(end.UntilTS, claim.UntilTS)
+		}
+	}
+	if err != nil {
+		return last, err
+	}
+	bases, err := ListBases(ctx, store)
+	if err != nil {
+		return last, err
+	}
+	if len(bases) > 0 {
+		end.UntilTS = max(end.UntilTS, bases[len(bases)-1])
+	}
+	// Release c7968569 wrote no claims, and may have written one window that its record lacks.
+	windows, err := listWindows(ctx, store, changesDirectory, end.UntilTS)
+	isFollowed := end.Position > last.Position || end.UntilTS > last.UntilTS
+	for _, window := range windows {
+		isFollowed, end.UntilTS = isFollowed || window.AfterTS > last.UntilTS, window.UntilTS
+	}
+	if err != nil || !isFollowed {
+		return last, err
+	}
+	return end, nil
+}
+
+// CheckEnd fails with ErrOtherWriter if anything follows last. A writer that it refuses leaves no object behind.
+func CheckEnd(ctx context.Context, store objectstore.Store, last Claim) error {
+	end, err := ReadEnd(ctx, store, last)
+	if err == nil && end != last {
+		return newOtherWriterError(end.UntilTS)
+	}
+	return err
+}
