@@ -139,11 +139,9 @@ func (b bucketStore) List(ctx context.Context, directory, startAfter string) ([]
 }
 
 func (b bucketStore) listObjects(ctx context.Context, options minio.ListObjectsOptions) ([]Entry, error) {
-	const pageSize = 512 << 10 // That of the reply for 1,000 objects.
 	entries, err := runRequest(ctx, b.runner, func(ctx context.Context, onProgress progressFunc) (entries []Entry, _ error) {
-		onProgress(pageSize)
 		for object := range b.client.ListObjectsIter(ctx, b.bucket, options) {
-			if onProgress(pageSize); object.Err != nil {
+			if onProgress(0); object.Err != nil {
 				return nil, object.Err
 			}
 			// A console creates a directory as an object with the name of its prefix.
