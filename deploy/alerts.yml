@@ -26,6 +26,17 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} shards have no leader, and orders that need them are refused. jorvik status says what they wait for."
+      - alert: JorvikCommitsMissing
+        expr: jorvik_replica_shards_missing_commits > 0
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards of {{ $labels.instance }} lack confirmed commits, and wait for an operator. See COMMITS_MISSING in the runbook."
+      - alert: JorvikClusterRolledBack
+        expr: max_over_time(jorvik_gateway_rolled_back[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has found the cluster in an earlier state. Do not stop it, and see CLUSTER_ROLLED_BACK in the runbook."
       - alert: JorvikShardsUnderReplicated
         # Every restart raises the gauge until the node has caught up and votes again.
         expr: max(jorvik_meta_under_replicated_shards) > 0

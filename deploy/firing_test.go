@@ -47,6 +47,8 @@ var casesByAlert = map[string][]alertCase{
 	"JorvikProcessDown":           {{"70s", inputSeries{"up": "0+0x1000"}}},
 	"JorvikNoMetadataLeader":      {{"80s", inputSeries{"jorvik_meta_is_leader": "1+0x11 stale"}}},
 	"JorvikShardsWithoutLeader":   {{"20s", inputSeries{"jorvik_meta_leaderless_shards": constantOne}}},
+	"JorvikCommitsMissing":        {{"15s", inputSeries{"jorvik_replica_shards_missing_commits": constantOne}}},
+	"JorvikClusterRolledBack":     {{"5m", inputSeries{"jorvik_gateway_rolled_back": "0 1 0+0x1000"}}},
 	"JorvikShardsUnderReplicated": {{"6m", inputSeries{"jorvik_meta_under_replicated_shards": constantOne}}},
 	"JorvikServerDegraded":        {{"70s", inputSeries{"jorvik_degraded": constantOne}}},
 	"JorvikLinkDegraded":          {{"70s", inputSeries{"jorvik_relayed_link": constantOne}}},

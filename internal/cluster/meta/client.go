@@ -36,7 +36,7 @@ type ClientConfig struct {
 	// before its first order. See journal/metadata-group.md.
 	IsDirectoryLazy bool
 	// OnRollback, unless nil, is called once if the cluster has returned to a state before one that the
-	// process has seen. The process cannot follow that, and must stop. The callback must not block.
+	// process has seen. The process cannot follow that, and must stop after StoreRollbackEvidence. The callback must not block.
 	OnRollback func(error)
 }
 
@@ -51,10 +51,11 @@ type Client struct {
 	clusterMismatch atomic.Pointer[error]
 
 	// The loop owns the remaining fields. calls is sorted by ID.
-	calls         []*call
-	lastID        uint64
-	seedCheck     seedCheck
-	rollbackCheck rollbackCheck
+	calls          []*call
+	lastID         uint64
+	seedCheck      seedCheck
+	rollbackCheck  rollbackCheck
+	commitVerifier commitVerifier
 	// onAnnouncement, unless nil, receives the hints that a leader sends to a silent node.
 	onAnnouncement   func(announcement reply)
 	isMismatchLogged bool

@@ -146,6 +146,8 @@ func (c *Client) observeDirectoryTerm(r reply) (isRestarted bool) {
 		c.config.Logger.Warn("the metadata group has lost changes of the shard directory, as after a start on old copies of its disks; fetching it again",
 			"version", r.Directory.Version, "former_version", cache.GetVersion())
 	}
+	// A rollback shows no other sign if it has undone a split, or if the copies are from the former term.
+	c.verifyAllCommits(func() {})
 	isRestarted = cache.GetVersion() != 0 && !c.config.IsDirectoryLazy
 	cache.ResetVersion()
 	cache.term = r.Hint.Term

@@ -11,6 +11,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/cluster/directory"
 	"github.com/jorvik-market/jorvik/internal/cluster/placement"
 	"github.com/jorvik-market/jorvik/internal/cluster/tso"
+	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 	"github.com/jorvik-market/jorvik/internal/replication/replica"
 )
 
@@ -149,16 +150,18 @@ func (l *leader) handleRequest(from keyspace.Address, r request, respond func(re
 	case r.Directory != nil && r.Directory.IsPartial:
 		respond(reply{Directory: l.state.findRoutes(r.Directory.Positions)})
 	case r.Directory != nil:
-		changes := l.state.getDirectoryChanges(r.Directory.AfterVersion)
-		if group, hasHistory := l.group.(replica.HistorySource); hasHistory {
-			history := group.GetHistory()
-			changes.Term, changes.HasLostTerm = history.GetLast().Term, history.HasLostTerm(r.Directory.ServedTerm)
+		answer, history := reply{Directory: l.state.getDirectoryChanges(r.Directory.AfterVersion)}, l.getHistory()
+		answer.Directory.Term, answer.Directory.HasLostTerm = history.GetLast().Term, history.HasLostTerm(r.Directory.ServedTerm)
+		if answer.Directory.Term > r.Directory.ServedTerm {
+			answer.History = history
 		}
-		if len(changes.Routes) == 0 {
-			respond(reply{Directory: changes})
+		if len(answer.Directory.Routes) == 0 {
+			respond(answer)
 		} else {
-			l.respondInBackground(respond, reply{Directory: changes})
+			l.respondInBackground(respond, answer)
 		}
+	case r.History:
+		l.group.Confirm(func() { respond(reply{History: l.getHistory()}) })
 	case r.Status:
 		l.group.Confirm(func() { l.respondInBackground(respond, reply{Status: l.getStatus()}) })
 	case r.Balance:
@@ -184,6 +187,14 @@ func (l *leader) handleRequest(from keyspace.Address, r request, respond func(re
 	default:
 		respond(newErrorReply(fmt.Errorf("%w: the request is empty", ErrRefused)))
 	}
+}
+
+// getHistory returns the terms of the group's commits, or the zero value if the group records none.
+func (l *leader) getHistory() recovery.History {
+	if group, hasHistory := l.group.(replica.HistorySource); hasHistory {
+		return group.GetHistory()
+	}
+	return recovery.History{}
 }
 
 // respondInBackground keeps the encoding of a large reply off the oracle's loop.

@@ -52,6 +52,9 @@ type request struct {
 	Recovery  *recovery.Request     `json:",omitzero"`
 	Change    *reconfig.Change      `json:",omitzero"`
 
+	// ClientCommit is for a replica of any server.
+	ClientCommit *replica.ClientCommitRequest `json:",omitzero"`
+
 	// BackupTask is for any server's BackupService, and BackupCall for the leader's.
 	BackupTask, BackupCall json.RawMessage `json:",omitzero"`
 
@@ -74,6 +77,7 @@ type request struct {
 	DeadNodes     []recovery.Identity   `json:",omitzero"`
 	CommitRecords *commitRecordsRequest `json:",omitzero"`
 	LossTS        bool                  `json:",omitzero"`
+	History       bool                  `json:",omitzero"`
 }
 
 // isToSeed reports a request that changes nothing, and whose answer does not depend on the name that was dialed.
@@ -90,17 +94,20 @@ type reply struct {
 	// AnnouncedTo marks a hint that the leader sends unasked to a silent node.
 	AnnouncedTo keyspace.NodeID `json:",omitzero"`
 
-	Probe              ProbeReply             `json:",omitzero"`
-	Inspection         Inspection             `json:",omitzero"`
-	Verification       replica.VerifyReport   `json:",omitzero"`
-	Heartbeat          heartbeatReply         `json:",omitzero"`
-	Directory          directoryReply         `json:",omitzero"`
-	Status             Status                 `json:",omitzero"`
-	Recovery           recovery.Response      `json:",omitzero"`
-	CommitRecords      recovery.CommitRecords `json:",omitempty"`
-	LossTS             keyspace.Timestamp     `json:",omitzero"`
-	Backup             json.RawMessage        `json:",omitzero"`
-	AlreadyInitialized bool                   `json:",omitzero"`
+	Probe         ProbeReply             `json:",omitzero"`
+	Inspection    Inspection             `json:",omitzero"`
+	Verification  replica.VerifyReport   `json:",omitzero"`
+	Heartbeat     heartbeatReply         `json:",omitzero"`
+	Directory     directoryReply         `json:",omitzero"`
+	Status        Status                 `json:",omitzero"`
+	Recovery      recovery.Response      `json:",omitzero"`
+	CommitRecords recovery.CommitRecords `json:",omitempty"`
+	LossTS        keyspace.Timestamp     `json:",omitzero"`
+	Backup        json.RawMessage        `json:",omitzero"`
+	CommitVerdict replica.CommitVerdict  `json:",omitzero"`
+	// History is the metadata group's. It answers request.History, and a directoryRequest with an earlier ServedTerm.
+	History            recovery.History `json:",omitzero"`
+	AlreadyInitialized bool             `json:",omitzero"`
 }
 
 // leaderHint is what a process knows of the metadata group.

@@ -2,8 +2,10 @@ package meta
 
 import (
 	"fmt"
-	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
 const (
@@ -14,24 +16,27 @@ const (
 )
 
 // rollbackCheck finds that the cluster has lost state which the process has seen, as when all
-// disks are restored from copies. The client's loop owns it, except for report.
+// disks are restored from copies. The client's loop owns it, except for isReported.
 type rollbackCheck struct {
 	// leaderHeardAt is when the known leader last answered in the known term.
 	leaderHeardAt, nextCheckAt time.Duration
 	// servedTerm is directoryRequest.ServedTerm.
 	servedTerm uint64
-	report     sync.Once
+	// servedHistory is the metadata group's history at the first reply in servedTerm, or in the last term before a rollback.
+	servedHistory recovery.History
+	isReported    atomic.Bool
 }
 
 // ReportRollback implements router.RollbackReporter.
 func (c *Client) ReportRollback(evidence error) {
-	c.rollbackCheck.report.Do(func() {
-		err := fmt.Errorf("the cluster has returned to an earlier state, as after a rollback of its disks, and confirmed orders may be lost: %w", evidence)
-		c.config.Logger.Error("this process cannot follow the cluster", "error", err)
-		if c.config.OnRollback != nil {
-			c.config.OnRollback(err)
-		}
-	})
+	if c.rollbackCheck.isReported.Swap(true) {
+		return
+	}
+	err := fmt.Errorf("the cluster has returned to an earlier state, as after a rollback of its disks, and confirmed orders may be lost: %w", evidence)
+	c.config.Logger.Error("this process cannot follow the cluster", "error", err)
+	if c.config.OnRollback != nil {
+		c.config.OnRollback(err)
+	}
 }
 
 // checkRollback asks a leader that the locator takes for deposed to confirm its leadership. A deposed
@@ -55,6 +60,9 @@ func (c *Client) checkServedTerm(r reply) {
 	check := &c.rollbackCheck
 	if r.Directory.HasLostTerm {
 		c.ReportRollback(fmt.Errorf("%s leads the metadata group in term %d, but lacks the commits of term %d", r.Hint.Leader, r.Directory.Term, check.servedTerm))
+	}
+	if r.Directory.Term > check.servedTerm && !check.isReported.Load() {
+		check.servedHistory = r.History
 	}
 	check.servedTerm = max(check.servedTerm, r.Directory.Term)
 }

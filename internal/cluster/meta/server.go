@@ -155,6 +155,8 @@ func (s *Server) handleRequest(from keyspace.Address, message []byte) {
 		respond(newErrorReply(s.explainOtherCluster(r.ClusterID)))
 	case r.Recovery != nil:
 		s.handleRecovery(*r.Recovery, respond)
+	case r.ClientCommit != nil:
+		s.host.HandleClientCommit(*r.ClientCommit, func(verdict replica.CommitVerdict) { respond(reply{CommitVerdict: verdict}) })
 	case r.Inspect:
 		respond(reply{Inspection: s.inspect()})
 	case r.Verify != nil:

@@ -16,6 +16,31 @@ const (
 	reportDelayPerShard = time.Millisecond
 )
 
+// CommitVerifier is a Directory that finds out whether a shard still has a commit, and keeps it as evidence otherwise. It must not block.
+type CommitVerifier interface {
+	VerifyCommit(shard keyspace.Descriptor, entry keyspace.EntryID)
+	// AddCommitSource registers a function that passes each shard's last commit to VerifyCommit, and then calls done on any goroutine.
+	AddCommitSource(verifyAll func(done func()))
+}
+
+// verifyCommit passes on the last commit of target, if it has one.
+func (r *Router) verifyCommit(target *shard) {
+	last, exists := r.commits[target.route.ID]
+	if verifier, isVerifier := r.config.Directory.(CommitVerifier); exists && isVerifier {
+		verifier.VerifyCommit(target.route.Descriptor, keyspace.EntryID{Index: last.Index, Term: last.Term})
+	}
+}
+
+// verifyAllCommits is safe for concurrent use.
+func (r *Router) verifyAllCommits(done func()) {
+	r.config.Loop.Post(func() {
+		for _, target := range r.shards {
+			r.verifyCommit(target)
+		}
+		done()
+	})
+}
+
 // recordCommit takes in the header of a message that answers a write.
 func (r *Router) recordCommit(header kv.ReplyHeader) {
 	last := r.commits[header.Shard]
@@ -33,6 +58,10 @@ func (r *Router) recordCommit(header kv.ReplyHeader) {
 // could contradict this process's answers. A leader after a loss that an operator has accepted has a far higher term.
 func (r *Router) reportLostCommit(from keyspace.Address, header kv.ReplyHeader) (isLost bool) {
 	last, inherited := r.commits[header.Shard], header.Inherited
+	if inherited.Term > last.Term {
+		// The header does not show where the term of last has ended.
+		r.verifyCommit(r.shardByID[header.Shard])
+	}
 	if inherited.Index == 0 || inherited.Index >= last.Index && inherited.Term >= last.Term || header.Term-last.Term >= keyspace.UnseenTermCount/2 {
 		return false
 	}

@@ -19,13 +19,17 @@ type RollbackReporter interface {
 
 // olderTermReplies counts a shard's replies of an older term since the last one of its highest.
 type olderTermReplies struct {
-	count       int
-	nextCountAt time.Duration
+	count                           int
+	nextCountAt, nextVerificationAt time.Duration
 }
 
 // observeOlderTerm checks a leader that the directory names, and that keeps answering in a superseded term.
 func (r *Router) observeOlderTerm(source *shard, from keyspace.Address, term uint64) {
 	replies := &source.olderTermReplies
+	if r.now >= replies.nextVerificationAt {
+		replies.nextVerificationAt = r.now + time.Second
+		r.verifyCommit(source)
+	}
 	if from != source.route.Leader || r.now < replies.nextCountAt {
 		return
 	}

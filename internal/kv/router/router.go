@@ -90,6 +90,9 @@ type Router struct {
 func New(config Config) *Router {
 	r := &Router{config: config, contendedKeys: map[string]*contendedKey{}}
 	r.unroutedWindow.Suspect(0)
+	if verifier, isVerifier := config.Directory.(CommitVerifier); isVerifier {
+		verifier.AddCommitSource(r.verifyAllCommits)
+	}
 	return r
 }
 

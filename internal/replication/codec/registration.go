@@ -18,6 +18,8 @@ type Registration struct {
 	ForcedEpoch uint64
 	// DeclaredNodes is recovery.ReplicaReport.DeclaredNodes. It is replaced, never modified.
 	DeclaredNodes []keyspace.NodeID
+	// ClientCommits is recovery.ReplicaReport.ClientCommits. It is replaced, never modified.
+	ClientCommits []recovery.EntryID
 	// Parent is the shard whose split created the replica, or zero.
 	Parent keyspace.ShardID
 	// Membership is the one that created or removed the replica.
@@ -38,6 +40,8 @@ const (
 	flagHasDeclaredNodes
 	// flagHasForcedEpoch announces ForcedEpoch after that list.
 	flagHasForcedEpoch
+	// flagHasClientCommits announces a list of entries after that epoch.
+	flagHasClientCommits
 )
 
 func (r Registration) Encode() []byte {
@@ -54,6 +58,9 @@ func (r Registration) Encode() []byte {
 	if r.ForcedEpoch != 0 {
 		flags |= flagHasForcedEpoch
 	}
+	if len(r.ClientCommits) > 0 {
+		flags |= flagHasClientCommits
+	}
 	buffer := append(wire.AppendBool(append(appendHistoryPrefix(nil, r.History), registrationVersion), r.IsRemoved), flags)
 	buffer = AppendMembership(AppendUvarints(buffer, uint64(r.Parent), 0), r.Membership)
 	if flags&flagHasDeclaredNodes != 0 {
@@ -61,6 +68,9 @@ func (r Registration) Encode() []byte {
 	}
 	if flags&flagHasForcedEpoch != 0 {
 		buffer = wire.AppendUvarint(buffer, r.ForcedEpoch)
+	}
+	if flags&flagHasClientCommits != 0 {
+		buffer = AppendList(buffer, r.ClientCommits, AppendEntryID)
 	}
 	return buffer
 }
@@ -82,6 +92,9 @@ func ReadRegistration(reader *wire.Reader) Registration {
 	}
 	if flags&flagHasForcedEpoch != 0 {
 		record.ForcedEpoch = reader.Uvarint()
+	}
+	if flags&flagHasClientCommits != 0 {
+		record.ClientCommits = ReadList(reader, ReadEntryID)
 	}
 	return record
 }

@@ -86,6 +86,9 @@ func (g *group) plan() (Plan, error) {
 	if !isFound || !g.isComplete(survivor, source, candidates) {
 		missingErr = ErrCommitsMissing
 	}
+	if isFound {
+		missingErr = cmp.Or(g.checkClientCommits(source), missingErr)
+	}
 	lossErr := g.explainPossibleLoss(survivor, missingErr)
 	plan := Plan{Missing: g.missing, LacksKnownCommits: missingErr != nil, LosesCommits: lossErr != nil}
 	if plan.LosesCommits && (isFound || g.authority.AcceptsLoss || len(g.listFallbackReplicas()) > 0) {
@@ -354,6 +357,9 @@ func (g *group) buildMembership(survivor, source Member, logged keyspace.Descrip
 	if losesCommits {
 		// The survivor may have missed an earlier recovery that skipped terms.
 		next.Entry.Term = max(next.Entry.Term, g.getMinLeaderTerm(), g.survey.findRecordedCommit(g.shard).Term)
+		for _, commit := range g.survey.listClientCommits(g.shard) {
+			next.Entry.Term = max(next.Entry.Term, commit.Term)
+		}
 		for _, child := range lostChildren {
 			next.Entry.Term = max(next.Entry.Term, g.survey.findRecordedCommit(child.ID).Term)
 		}

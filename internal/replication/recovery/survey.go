@@ -111,6 +111,8 @@ type ReplicaReport struct {
 	PrefixCondition Condition `json:",omitzero"`
 	State
 	MissingCommit EntryID `json:",omitzero"`
+	// ClientCommits are the entries that routers have reported as committed, and that the replica lacked when it last checked.
+	ClientCommits []EntryID `json:",omitzero"`
 	// History has committed Membership.
 	History History `json:",omitzero"`
 	// RelayedCommits is nil unless the log lacks the entry of Membership, or a reported cold start.

@@ -108,6 +108,8 @@ func (r *replica) receiveMessage(e envelope) {
 		r.sendMembership(sender)
 	case kindDamageReport:
 		r.receiveDamageReport(sender.ID)
+	case kindClientCommit:
+		handleBodyWithHistory(e, codec.ReadEntryID, r.receiveClientCommit)
 	case kindGone:
 		handleBodyWithHistory(e, codec.ReadMembership, func(m membership, attached historyMetadata) { r.receiveGone(sender, m, attached) })
 	case kindMembership:

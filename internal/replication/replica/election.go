@@ -119,9 +119,9 @@ func (r *replica) canCampaign() bool {
 	return r.appliedMembership.HasVoter(r.id) && r.mayLead()
 }
 
-// mayLead is false while the log lacks a commit that a peer has reported (R4).
+// mayLead is false while the log lacks a commit that a peer or a client has reported (R4).
 func (r *replica) mayLead() bool {
-	return r.rejoin.MayCampaign() && r.histories.CheckDivergences() == nil
+	return r.rejoin.MayCampaign() && r.histories.CheckDivergences() == nil && !slices.ContainsFunc(r.registration.ClientCommits, r.lacksClientCommit)
 }
 
 // receivePreVoteResponse skips a random number of terms if message starts the first election after S15 (S28).
@@ -153,7 +153,7 @@ func (r *replica) receiveVoteRequest(message *raftpb.Message) {
 		pathVoteBelowFloor.Record()
 		return
 	}
-	if message.GetType() == raftpb.MsgPreVote && !r.admitPreVote(message) {
+	if r.mayLackClientCommit(candidateLog) || message.GetType() == raftpb.MsgPreVote && !r.admitPreVote(message) {
 		return
 	}
 	r.node.step(message)

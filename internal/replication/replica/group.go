@@ -3,7 +3,6 @@ package replica
 import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/loop"
-	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
 // machineGroup implements Group for one state machine. After that machine has
@@ -61,13 +60,8 @@ func (g *machineGroup) HasLaggingFollower() bool {
 }
 
 func (g *machineGroup) ObserveCommit(term, index uint64) {
-	r, commit := g.replica, entryID{Index: index, Term: term}
-	if r.machineGroup != g || r.leaderID != 0 || r.phase != phaseLoaded && r.phase != phaseStopped {
-		return
-	}
-	// A later entry that does not continue the commit follows a loss that an operator has accepted.
-	if recovery.CompareEntries(commit, r.log.GetLastEntry()) > 0 && recovery.CompareEntries(commit, r.membership.Entry) > 0 {
-		r.rejoin.ObserveCommit(commit, r.summarizeLog())
+	if r := g.replica; r.machineGroup == g && r.leaderID == 0 {
+		r.storeClientCommit(entryID{Index: index, Term: term})
 	}
 }
 

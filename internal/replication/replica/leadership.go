@@ -93,7 +93,7 @@ func (r *replica) advanceLeadership() {
 	l := r.leadership
 	if !r.mayLead() {
 		r.stopServing()
-		r.stepDown("a peer has reported a commit that the log lacks")
+		r.stepDown("a peer or a client has reported a commit that the log lacks")
 		if len(r.appliedMembership.ListVoters()) == 1 {
 			r.restartRaft() // Nothing else deposes a sole voter.
 		}

@@ -65,7 +65,7 @@ type Group interface {
 	// HasLaggingFollower reports whether a leader's bulk writes should wait, so that no working follower needs a snapshot.
 	HasLaggingFollower() bool
 	// ObserveCommit takes in an entry that a client knows to be committed. A replica without
-	// a leader whose log ends before it does not lead or survive without it (R4).
+	// a leader that lacks it stores it, and does not lead or survive without it (R4).
 	ObserveCommit(term, index uint64)
 	// Fail closes the machine. If err is storage.ErrCorrupt, or a storage.ErrUnreadable that
 	// lasts, the replica is rebuilt from its peers. Otherwise it restarts from its checkpoint.

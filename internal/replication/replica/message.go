@@ -26,6 +26,7 @@ const (
 	kindLogRequest                                                // recovery.LogChunk without entries
 	kindLogChunk                                                  // recovery.LogChunk
 	kindDamageReport                                              // no body: scrubbing has found damage in the sender's store
+	kindClientCommit                                              // an entry that the sender has stored and lacks
 )
 
 func (k messageKind) getChannel() transport.Channel {

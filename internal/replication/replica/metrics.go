@@ -35,6 +35,9 @@ var (
 	damagedReplicas = metrics.Server.NewGauge(prometheus.GaugeOpts{
 		Name: "jorvik_scrub_damaged_replicas", Help: "Replicas on this node whose known damage is not repaired yet.",
 	})
+	incompleteShards = metrics.Server.NewGauge(prometheus.GaugeOpts{
+		Name: "jorvik_replica_shards_missing_commits", Help: "Shards of this node that wait for an operator, because no replica has a known commit.",
+	})
 	checkpointSeconds = metrics.Server.NewHistogram(prometheus.HistogramOpts{
 		Name: "jorvik_replica_checkpoint_duration_seconds", Help: "Duration of a checkpoint.",
 		Buckets: prometheus.ExponentialBuckets(0.002, 2, 14),
@@ -60,6 +63,8 @@ var (
 	pathImageResumed         = coverage.NewPath("rejoin_image_resumed")
 	pathStaleSession         = coverage.NewPath("rejoin_stale_session")
 	pathCommitFromMembership = coverage.NewPath("replica_commit_from_membership")
+
+	pathClientCommitStored = coverage.NewPath("replica_client_commit_stored")
 
 	pathDivergence      = coverage.NewPath("replica_history_diverged")
 	pathReportDeferred  = coverage.NewPath("replica_report_deferred")

@@ -87,6 +87,7 @@ func (r *replica) receiveRejoinRequest(sender keyspace.Replica, sequence uint64)
 	if !isValid {
 		return
 	}
+	r.sendClientCommits(sender)
 	response := recovery.RejoinResponse{
 		Sequence: sequence, Term: state.Term, LastEntry: state.Log.GetLast(), Commit: state.Commit,
 		Membership: state.Membership, Pending: state.Pending,

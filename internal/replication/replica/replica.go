@@ -120,6 +120,8 @@ type replica struct {
 	bufferedBytes int
 
 	rejoin rejoinState
+	// withdrawnTerms are those of the client commits that WithdrawCommit has dropped. Another member may still send them.
+	withdrawnTerms []uint64
 	// hasRecordedRange reports that Host.unsplit covers this replica.
 	hasRecordedRange bool
 	// stop is nil unless a recovery has stopped the replica. stopRaft ends it.

@@ -44,10 +44,16 @@ func (h *Host) StartRecovery(cluster recovery.Cluster) {
 // and from then on the other groups need every server in the directory.
 func (h *Host) superviseGroups() {
 	var shards []keyspace.ShardID
-	isDue := false
+	isDue, incompleteCount := false, 0
 	for _, r := range h.listReplicas() {
 		state := r.getPublishedState()
 		leaderlessTicks := r.watch.ObserveTick(state.hasLeader)
+		if state.hasClientCommits {
+			h.postToReplica(r.shard, (*replica).superviseClientCommits)
+		}
+		if errors.Is(r.watch.GetBlockingError(), recovery.ErrCommitsMissing) {
+			incompleteCount++
+		}
 		if state.hasLeader {
 			if r.hasSplitRows.Load() {
 				h.postToReplica(r.shard, (*replica).releaseSplitRows)
@@ -58,6 +64,7 @@ func (h *Host) superviseGroups() {
 		staggerTicks := recoveryStaggerTicks * h.countPrecedingNodes(state.membership.Descriptor)
 		isDue = isDue || leaderlessTicks > h.clock.CountTicks(h.config.RecoveryDelay)+staggerTicks
 	}
+	incompleteShards.Set(float64(incompleteCount))
 	if isDue && h.startAttempt(&h.supervisor.recovery) {
 		h.newRun(shards).Execute(h.finishRecovery)
 	}

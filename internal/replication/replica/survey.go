@@ -154,6 +154,12 @@ func (r *replica) buildReport() recovery.ReplicaReport {
 		r.handleLogFailure(err)
 	}
 	report.Condition, report.Membership, report.MissingCommit = r.getCondition(), r.membership, r.rejoin.MissingCommit
+	report.ClientCommits = r.registration.ClientCommits
+	for _, commit := range report.ClientCommits {
+		if r.hasOpenStore() && r.lacksClientCommit(commit) && recovery.CompareEntries(commit, report.MissingCommit) > 0 {
+			report.MissingCommit = commit
+		}
+	}
 	attached := r.getHistoryMetadata()
 	if report.History, report.HasRejoined = attached.History, r.rejoin.HasRejoined(); attached.HasConflict {
 		report.Conflict = r.describeConflict()

@@ -164,15 +164,6 @@ func (g *Gateway) startServers() {
 	})
 }
 
-// WaitForFailure returns the reason for which the gateway must be closed, or nil once ctx ends.
-func (g *Gateway) WaitForFailure(ctx context.Context) error {
-	select {
-	case <-g.failure.Done():
-	case <-ctx.Done():
-	}
-	return context.Cause(g.failure)
-}
-
 func (g *Gateway) runPeriodicTasks() {
 	healthTicks, sampleTicks := time.Tick(pollInterval), time.Tick(traffic.SampleInterval)
 	for {
