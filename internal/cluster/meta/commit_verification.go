@@ -89,7 +89,9 @@ func (c *Client) sendCommit(commit confirmedCommit, action replica.CommitAction,
 	if !isFound {
 		index--
 	}
-	if index >= 0 {
+	if commit.Shard == keyspace.MetaShardID {
+		addresses = append(addresses, c.ListMetaMembers()...)
+	} else if index >= 0 {
 		addresses = append(addresses, keyspace.ListAddresses(routes[index].Replicas)...)
 	}
 	addresses = slices.Compact(slices.Sorted(slices.Values(addresses)))

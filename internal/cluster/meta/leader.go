@@ -152,6 +152,7 @@ func (l *leader) handleRequest(from keyspace.Address, r request, respond func(re
 	case r.Directory != nil:
 		answer, history := reply{Directory: l.state.getDirectoryChanges(r.Directory.AfterVersion)}, l.getHistory()
 		answer.Directory.Term, answer.Directory.HasLostTerm = history.GetLast().Term, history.HasLostTerm(r.Directory.ServedTerm)
+		answer.Directory.Index = history.GetLast().Index
 		if answer.Directory.Term > r.Directory.ServedTerm {
 			answer.History = history
 		}

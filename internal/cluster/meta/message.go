@@ -198,6 +198,8 @@ type ReplicaReport struct {
 	BlockingError string `json:",omitzero"`
 }
 
+func (r ReplicaReport) hasDamage() bool { return r.IsCorrupt || r.IsDamaged }
+
 // LeadershipReport is a shard as its leader sees it.
 type LeadershipReport struct {
 	Descriptor    keyspace.Descriptor
@@ -235,6 +237,8 @@ type directoryReply struct {
 	// Term is one in which the leader has committed. HasLostTerm reports that its history lacks the request's ServedTerm.
 	Term        uint64 `json:",omitzero"`
 	HasLostTerm bool   `json:",omitzero"`
+	// Index is that of the leader's last commit, which is from Term.
+	Index uint64 `json:",omitzero"`
 	// IsForRestore is in every reply, so that a client has it before it can reach a shard.
 	IsForRestore  bool               `json:",omitzero"`
 	FirstTaggedTS keyspace.Timestamp `json:",omitzero"`

@@ -24,7 +24,9 @@ type rollbackCheck struct {
 	servedTerm uint64
 	// servedHistory is the metadata group's history at the first reply in servedTerm, or in the last term before a rollback.
 	servedHistory recovery.History
-	isReported    atomic.Bool
+	// servedEntry is the newest commit of the metadata group that a reply has named before a rollback.
+	servedEntry recovery.EntryID
+	isReported  atomic.Bool
 }
 
 // ReportRollback implements router.RollbackReporter.
@@ -63,6 +65,9 @@ func (c *Client) checkServedTerm(r reply) {
 	}
 	if r.Directory.Term > check.servedTerm && !check.isReported.Load() {
 		check.servedHistory = r.History
+	}
+	if entry := (recovery.EntryID{Index: r.Directory.Index, Term: r.Directory.Term}); recovery.CompareEntries(entry, check.servedEntry) > 0 && !check.isReported.Load() {
+		check.servedEntry = entry
 	}
 	check.servedTerm = max(check.servedTerm, r.Directory.Term)
 }

@@ -45,6 +45,8 @@ type CommitVerdict struct {
 	Replica    keyspace.ReplicaID  `json:",omitzero"`
 	// IsSettled reports that the action is complete: the replica has the commit, has durably stored it, or has withdrawn it.
 	IsSettled bool `json:",omitzero"`
+	// HasCommit reports that the replica's log or history has the commit.
+	HasCommit bool `json:",omitzero"`
 	// IsLost reports that a quorum has confirmed the replica as the leader, although it lacks the commit.
 	IsLost bool `json:",omitzero"`
 }
@@ -57,7 +59,7 @@ func (h *Host) HandleClientCommit(request ClientCommitRequest, done func(CommitV
 		return
 	}
 	for _, r := range h.listReplicas() {
-		if r.getPublishedState().heldRange.Contains(request.Start) && h.postToReplica(r.shard, handle) {
+		if request.Shard != keyspace.MetaShardID && r.getPublishedState().heldRange.Contains(request.Start) && h.postToReplica(r.shard, handle) {
 			return
 		}
 	}
@@ -81,7 +83,7 @@ func (r *replica) handleClientCommit(request ClientCommitRequest, done func(Comm
 		r.dropClientCommits(func(stored entryID) bool { return stored.Term == commit.Term })
 		settle()
 	case !r.lacksClientCommit(commit):
-		verdict.IsSettled = true
+		verdict.IsSettled, verdict.HasCommit = true, true
 		done(verdict)
 	case request.Action == StoreCommit && (request.Shard == r.shard || slices.Contains(r.registration.ClientCommits, commit)):
 		r.storeClientCommit(commit)

@@ -133,6 +133,8 @@ func TestEvidenceOfARollbackOutlastsEveryProcess(t *testing.T) {
 						c.restartAllProcesses()
 						c.requireMissingCommits()
 					}
+					_, err := awaitResult(c, c.metadata.GetStatus)
+					require.ErrorIs(t, err, meta.ErrUnavailable, "the metadata group has gone back too, and must stop every shard")
 					resolve(c, newestDisks)
 					c.waitUntilHealthy()
 					c.requireRows()
