@@ -73,6 +73,8 @@ func TestVerifyFailsWhileDamageRemains(t *testing.T) {
 	s.requireNodeCommandFailure("NOT repaired", "verify", s.getAddress("server-2"), "--repair-timeout=2s")
 	assert.EqualValues(t, 1, s.sumMetric("jorvik_scrub_damaged_replicas", s.getServer("server-2")))
 	s.requireNodeCommandFailure("has a damaged store", "check-stop", s.getAddress("server-1"))
+	output, _ := s.runCommand("status", "--wait-balanced", "--wait-timeout=5s", "--address", s.Gateways()[0].Address)
+	assert.Contains(t, output, "node "+s.getAddress("server-2")+" has damaged replicas")
 
 	s.restart("server-3")
 	s.runNodeCommand("verify", "--all")

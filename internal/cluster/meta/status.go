@@ -63,6 +63,8 @@ type NodeStatus struct {
 // ShardStatus describes one data shard. Its Leader is empty while that is not live.
 type ShardStatus struct {
 	keyspace.Route
+	// IsLeading reports that the last heartbeat of Leader has claimed the shard. Otherwise it is only the last known leader.
+	IsLeading bool `json:",omitzero"`
 	// SizeBytes is the leader's size, rounded down by at most an eighth.
 	SizeBytes int64
 	// RecordedCommit is the newest commit that the metadata group has recorded, or zero.
@@ -101,7 +103,7 @@ func (l *leader) getStatus() Status {
 			shard.Leader = ""
 		}
 		if led := l.findLeadership(record); led != nil {
-			shard.SizeBytes = led.SizeBytes
+			shard.SizeBytes, shard.IsLeading = led.SizeBytes, shard.Leader != ""
 		} else {
 			shard.BlockingError = l.findBlockingError(record)
 		}
@@ -129,7 +131,7 @@ func (l *leader) getStatus() Status {
 			node.IsDegraded, node.Suspects = l.isDegraded(record.Address), s.report.Health.Suspects
 			node.Awaited, node.HasDiskFault = s.report.Awaited, s.report.HasDiskFault
 			for _, hosted := range s.report.Replicas {
-				if hosted.IsCorrupt || hosted.IsDamaged {
+				if hosted.hasDamage() {
 					node.CorruptShards = append(node.CorruptShards, hosted.ShardID)
 				}
 			}

@@ -85,6 +85,8 @@ type Node struct {
 	// StolenCPUPercent is the part of the machine's cores that its host has recently withheld.
 	StolenCPUPercent health.CPUPercent
 	HasDiskFault     bool
+	// HasDamagedReplica reports a replica that is corrupt, or in which scrubbing has found damage.
+	HasDamagedReplica bool
 	// UsableBytes is the disk space that new replicas may take, or nil if that is unknown.
 	UsableBytes *int64
 	// SilentPeers share a shard with the node, and their heartbeats do not reach it.

@@ -306,3 +306,26 @@ func TestNoSplitCreatesAChildOverAListedShard(t *testing.T) {
 	cluster.Shards = append(cluster.Shards, listed)
 	require.False(t, slices.ContainsFunc(Plan(*cluster), isSplit))
 }
+
+func TestDemotedReplicaOfADecommissioningNodeStaysUntilItsReplacementVotes(t *testing.T) {
+	cluster := newCluster(3, 1)
+	setHealth(cluster, 2, Down)
+	cluster.Nodes[2].IsDecommissioning = true
+	for _, shard := range cluster.Shards {
+		cluster.applyStep(Step{Change: reconfig.Change{Kind: reconfig.Demote, ShardID: shard.ID, NodeID: cluster.Nodes[2].ID}})
+	}
+	require.True(t, cluster.converge(testMaxRounds))
+	require.Equal(t, []int{0, 0, 13}, countByNode(cluster, isLearner))
+
+	addNodes(cluster, 1, 1)
+	for range testMaxRounds {
+		for _, step := range Plan(*cluster) {
+			cluster.applyStep(step)
+		}
+		for _, shard := range cluster.Shards {
+			_, isMember := shard.FindMemberOnNode(cluster.Nodes[2].ID)
+			require.True(t, isMember || len(shard.ListVoters()) >= ReplicationFactor, "%+v", shard.Descriptor)
+		}
+	}
+	require.Zero(t, countByNode(cluster, isAnyMember)[2])
+}

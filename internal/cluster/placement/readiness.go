@@ -46,7 +46,7 @@ func ListBalanceWaits(cluster Cluster) []string {
 	return waits
 }
 
-// explainNodeWait returns why Plan leaves node out of balancing, or an empty string if it does not or never will use it.
+// explainNodeWait returns why node is not healthy or is left out of balancing, or an empty string if it is neither, or Plan will never use it.
 func explainNodeWait(node *Node, hasReplicas bool) string {
 	switch {
 	case !hasReplicas && (node.Health == Dead || node.IsDecommissioning):
@@ -57,6 +57,8 @@ func explainNodeWait(node *Node, hasReplicas bool) string {
 		return "is being decommissioned"
 	case node.HasDiskFault:
 		return "has a disk fault"
+	case node.HasDamagedReplica:
+		return "has damaged replicas"
 	case node.Health == Live:
 		return "is not ready, or has only just become ready"
 	case node.IsInBackoff:

@@ -68,3 +68,9 @@ func TestReplacedDeadNodeDoesNotDelayBalance(t *testing.T) {
 	require.True(t, cluster.converge(testMaxRounds))
 	require.Empty(t, ListBalanceWaits(*cluster))
 }
+
+func TestDamagedReplicaIsNotBalanced(t *testing.T) {
+	cluster := newCluster(3, 3)
+	cluster.Nodes[1].HasDamagedReplica = true
+	require.Equal(t, []string{"node node-0001 has damaged replicas"}, ListBalanceWaits(*cluster))
+}

@@ -72,21 +72,35 @@ func (s *shardState) chooseRepairLeader(spare *nodeState) (successor member, isN
 
 // planLearners promotes or removes a learner, and reports whether the shard must
 // wait for one. A dead or stalled learner stays unless canReplace, since it may
-// continue with most of the data.
+// continue with most of the data. One on a decommissioning node stays until the
+// shard has all its voters elsewhere, and votes meanwhile if it can.
 func (p *planner) planLearners(shard *shardState, canReplace bool) (mustWait bool) {
 	for _, learner := range shard.learners {
 		switch hasFailed := learner.node.Health == Dead || slices.Contains(shard.Stalled, learner.ID); {
-		case learner.node.IsDecommissioning || hasFailed && canReplace || shard.blocksOwnSnapshot(learner):
+		case learner.node.IsDecommissioning && shard.hasAllLiveVoters() || hasFailed && canReplace || shard.blocksOwnSnapshot(learner):
 			p.addStep(shard, reconfig.Remove, learner.NodeID, learner.Address)
 			return true
+		case learner.node.IsDecommissioning && len(shard.voters) >= shard.expectedVoterCount:
+			// A silent voter returns, or is demoted.
 		case learner.node.Health >= Live && !learner.isLagging:
 			p.planPromotion(shard, learner)
 			return true
-		case !hasFailed:
+		case !hasFailed && !learner.node.IsDecommissioning:
 			mustWait = true
 		}
 	}
 	return mustWait
+}
+
+// hasAllLiveVoters reports whether the shard has its expected number of voters on live nodes.
+func (s *shardState) hasAllLiveVoters() bool {
+	liveCount := 0
+	for _, voter := range s.voters {
+		if voter.node.Health >= Live {
+			liveCount++
+		}
+	}
+	return liveCount >= s.expectedVoterCount
 }
 
 // planPromotion makes learner a voter. If the shard has all its voters, learner replaces one, or is removed if it contributes least.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -77,4 +78,29 @@ func TestDecommissionedSeedsLeadToTheClusterAfterTheirRestart(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestDecommissioningServerVotesAgainWhileThereIsNoSpare(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		c.bootstrap(4)
+		leaving, dead := c.servers[2], c.servers[3]
+		dead.Kill()
+		c.RunFor(2 * c.config.DeadNodeDelay)
+		c.waitUntilHealthy()
+		c.decommission(leaving)
+		leaving.Kill()
+		c.RunFor(6 * time.Second)
+		c.start(leaving)
+		c.RunFor(10 * time.Second)
+		require.NoError(t, c.checkHealth())
+
+		c.start(dead)
+		c.waitUntil(func() error {
+			if count := c.getStatus().CountMemberships(leaving.Address()); count > 0 {
+				return fmt.Errorf("%s is a member of %d groups", leaving.Address(), count)
+			}
+			return c.checkHealth()
+		})
+		c.requireRows()
+	})
 }
