@@ -3,6 +3,7 @@ package fault
 import (
 	"os"
 	"os/exec"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -27,4 +28,17 @@ func TestInitIsRepeatedOnlyWithTheClusterID(t *testing.T) {
 	output, exitStatus = c.runCommand("init", "--join", seed, "--cluster-id", "ea6cd0025f4cd021")
 	require.Equal(t, 1, exitStatus, output)
 	c.requireCommit(newOrder("lamp", 0))
+}
+
+func TestRepeatedInitFailsWhileAShardHasNoLeader(t *testing.T) {
+	s := startWithStoredOrders(t, 500)
+	shardID, names := s.listShards("order")[0].Id, s.listServers()
+	s.kill(names...)
+	for _, name := range names {
+		s.flipBit(filepath.Join(s.findStoreDirectory(name, shardID), "MANIFEST"), 10)
+	}
+	s.restart(names...)
+	output, exitStatus := s.runCommand("init", "--join", s.getAddress("server-1"), "--timeout=10s")
+	require.Equal(t, 1, exitStatus, output)
+	require.Contains(t, output, "the initialization did not finish")
 }

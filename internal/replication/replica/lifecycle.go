@@ -183,6 +183,10 @@ func (r *replica) finishLoad(loaded registry.LoadedStore) error {
 	if err := r.openMachine(loaded); err != nil {
 		return err
 	}
+	if m := r.registration.Membership; m.Epoch == 1 && !r.isInitialized() && r.log.GetLastIndex() == 0 {
+		// A crash or a disk error has interrupted Bootstrap. If that happened to every member, none could send a snapshot.
+		r.loop.After(r.config.HeartbeatInterval, func() { r.host.Bootstrap(m.Descriptor, func(error) {}) })
+	}
 	switch r.observeMembership(r.appliedMembership); {
 	case r.isExcluded():
 		r.enterExcludedPhase()

@@ -2,7 +2,9 @@ package node
 
 import (
 	"errors"
+	"fmt"
 	"path"
+	"slices"
 	"testing"
 	"time"
 
@@ -234,4 +236,38 @@ func TestInitializeThroughAServerOutsideTheMetadataGroup(t *testing.T) {
 		require.NoError(t, err)
 		c.waitUntilHealthy()
 	})
+}
+
+func TestInitializationCompletesAfterACrashOfAllServersAtAnyStepOfAReplicasCreation(t *testing.T) {
+	t.Parallel()
+	for operationCount := 1; operationCount <= 25; operationCount += 3 {
+		t.Run(fmt.Sprint(operationCount), func(t *testing.T) {
+			runSeeds(t, func(t *testing.T, c *cluster) {
+				c.addServers(3)
+				c.RunFor(2 * time.Second)
+				client, host := c.newClient(c.seeds...)
+				(&bootstrap.Initializer{Client: client, Tables: testTables}).Run(func(bootstrap.Result, error) {})
+				isArmed := map[*server]bool{}
+				// A server outlasts this if the metadata leader crashes before it has asked that one for a replica.
+				c.RunUntil(func() bool {
+					for _, s := range c.servers {
+						if !isArmed[s] && len(s.node.Host().GetReplicas()) > 1 {
+							isArmed[s] = true
+							s.CrashAtDiskOperation(operationCount, simenv.CrashMode{}, func() {})
+						}
+					}
+					return !slices.ContainsFunc(c.servers, func(s *server) bool { return s.Process() != nil })
+				}, 2*time.Second)
+				require.NotEmpty(t, isArmed)
+				host.Kill()
+				killServers(c.servers...)
+				for _, s := range c.servers {
+					c.start(s)
+				}
+				c.repeatInitialization(client.GetClusterID())
+				c.waitUntilHealthy()
+				c.requireRows()
+			})
+		})
+	}
 }

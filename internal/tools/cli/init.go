@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/cluster/bootstrap"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/cluster/placement"
@@ -32,8 +34,8 @@ It prints the new cluster's ID before it changes anything, and returns once each
 Gateways, node commands and the servers that you add later need that ID.
 
 Without --cluster-id it exits with 1 if a server already has an ID. With --cluster-id it creates
-nothing: it continues an interrupted run, and changes nothing in an existing cluster.
-Check 'jorvik status' afterwards.
+nothing: it completes an interrupted run, and changes nothing in an existing cluster.
+Either way it exits with 0 only once each shard has a leader.
 
 With --for-restore, the cluster refuses every call but status until 'jorvik restore' has succeeded.
 Without it, the first write, such as a retried checkout, rules out a restore.`,
@@ -103,16 +105,27 @@ func initializeCluster(ctx context.Context, initializer *bootstrap.Initializer, 
 		}
 		return ctx.Err() == nil && !isWaiting, err
 	})
-	if err != nil || result.AlreadyInitialized {
+	if err != nil {
 		return result, err
 	}
 	return result, pollUntil(ctx, func() (bool, error) {
 		status, err := awaitResult(ctx, initializer.Client.GetStatus)
-		if index := slices.IndexFunc(status.Shards, func(shard meta.ShardStatus) bool { return shard.Leader == "" }); index >= 0 {
-			err = fmt.Errorf("shard %d has no leader", status.Shards[index].ID)
-		}
+		err = cmp.Or(err, checkShardLeaders(status))
 		return err == nil, err
 	})
+}
+
+// checkShardLeaders returns nil if every key has a shard with a leader.
+func checkShardLeaders(status meta.Status) error {
+	if len(status.MissingRanges) > 0 {
+		return fmt.Errorf("the ranges %v have no shard", status.MissingRanges)
+	}
+	index := slices.IndexFunc(status.Shards, func(shard meta.ShardStatus) bool { return !shard.IsLeading })
+	if index < 0 {
+		return nil
+	}
+	shard := status.Shards[index]
+	return fmt.Errorf("shard %d has no leader: %s", shard.ID, cmp.Or(shard.BlockingError, fmt.Sprintf("see /readyz of the servers at %v", keyspace.ListAddresses(shard.Replicas))))
 }
 
 // getTableSpecs gives every table that an order touches one shard per node.
