@@ -54,10 +54,22 @@ func (m *model) commitWithoutOldCopy() bool {
 	for i := range m.findFaultyServers().all() {
 		if m.servers[i].isRestored && slices.ContainsFunc(m.getGroups(), func(g *group) bool { return m.reportsNoConfirmingPeer(g, running) }) {
 			m.replaceDisk(i)
-			return m.commitAll(running, m.recoverAutomatically)
+			return m.commitAll(running, m.recoverWithConfirmation)
 		}
 	}
 	return false
+}
+
+// recoverWithConfirmation is recoverAutomatically, or a command that names nobody and accepts no loss if that
+// reports a missing confirming peer. Such a command passes only a lost or damaged voter, since no other needs a recovery.
+func (m *model) recoverWithConfirmation(g *group, running serverSet) bool {
+	automatic := m.newRun(g, running, false, 0)
+	if _, err := m.planRun(&automatic, true); !errors.Is(err, recovery.ErrNoConfirmingPeer) {
+		return m.recoverAutomatically(g, running)
+	}
+	command := m.newRun(g, running, true, 0)
+	_, err := m.planRun(&command, true)
+	return err == nil && m.executeRun(&command) == nil
 }
 
 // copyExercise is what a copy that has run has committed after its cold start.

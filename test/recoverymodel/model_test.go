@@ -148,6 +148,8 @@ var designCases = []struct {
 	{newRecordWalks("walks_4_servers_any_disks", 4, 0).addReplacements(), propertyRecordedCommit | propertyAcceptedLoss},
 
 	{runCopy, propertyNoCopiedEntry},
+	{runCopyErased, propertyNoCopiedEntry},
+	{runCopyDamaged, propertyNoCopiedEntry},
 	{runCopyCommand, propertyNoCopiedEntry},
 	{goneSource, propertyR4},
 	{twoVoters.addColdStarts(), safety | reachability},

@@ -31,7 +31,7 @@ func (m *model) findUnreachable() (violated property) {
 		m.state = start
 	}
 	check(propertyAutomatic, func() bool {
-		return m.commitAll(m.getServers(), m.recoverAutomatically) || m.mayNeedOperator() || m.commitWithoutOldCopy() || m.commitWithoutLaggingVoter()
+		return m.commitAll(m.getServers(), m.recoverWithConfirmation) || m.mayNeedOperator() || m.commitWithoutOldCopy() || m.commitWithoutLaggingVoter()
 	})
 	check(propertyPrefix, m.continuesFromBestPrefix)
 	for dead := range m.serverCount {

@@ -201,6 +201,8 @@ var (
 	splitDamage    = newScenario("split_damaged_and_old", 2, 0, 2, 3, counts{entries: 5, changes: 1, restores: 1, damages: 1, runs: 3}, withSplit|withUncountedDamage|withAtomicRuns|withPhases).restrictTargets(serverA, serverB)
 
 	runCopy        = newScenario("run_copy", 3, 0, 3, 3, counts{entries: 2, restarts: 1, runs: 1}, withRunCopy|withAtomicRuns).addColdStarts()
+	runCopyErased  = newScenario("run_copy_and_empty_disk", 3, 0, 3, 3, counts{entries: 1, erasures: 1, runs: 1}, withRunCopy|withAtomicRuns).addColdStarts()
+	runCopyDamaged = newScenario("run_copy_and_damaged_store", 3, 0, 3, 3, counts{entries: 1, damages: 1, runs: 1}, withRunCopy|withAtomicRuns).addColdStarts()
 	runCopyCommand = newScenario("run_copy_and_command", 3, 0, 4, 3, counts{entries: 2, runs: 1}, withRunCopy|withOperator|withAtomicRuns).addColdStarts()
 	goneSource     = newScenario("gone_source", 3, 0, 3, 3, counts{entries: 3, changes: 1, restores: 2}, withTwoFaults|withDemotion).addColdStarts()
 

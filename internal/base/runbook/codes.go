@@ -36,6 +36,7 @@ const (
 	NoLeader         Code = "NO_LEADER"
 	NoMetadataLeader Code = "NO_METADATA_LEADER"
 	AwaitingVoters   Code = "AWAITING_VOTERS"
+	AwaitingSeeds    Code = "AWAITING_SEEDS"
 	ServersSilent    Code = "SERVERS_SILENT"
 	VotersLost       Code = "VOTERS_LOST"
 	NoSpareServer    Code = "NO_SPARE_SERVER"

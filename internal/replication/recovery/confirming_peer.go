@@ -8,7 +8,7 @@ import (
 )
 
 // ErrNoConfirmingPeer reports commits since a cold start that only one restarted replica has (S28). It wraps ErrDiverged.
-var ErrNoConfirmingPeer = fmt.Errorf("%w, or another server runs on an old copy and needs a new directory", ErrDiverged)
+var ErrNoConfirmingPeer = fmt.Errorf("%w, or its peers are old copies, lag or are lost", ErrDiverged)
 
 // FindColdStartTerm returns the term of the last cold start in h, or zero if there is none or h ends with the forced entry of m.
 // Another member's log must reach that term (R2), unless h is that of a copy that has run, or a disk is faulty.
@@ -36,18 +36,26 @@ func (h History) FindRejoinColdStartTerm(m Membership, splitEntry EntryID) uint6
 	return h.FindColdStartTerm(m)
 }
 
-// checkConfirmingPeers keeps an automatic recovery from passing a member without a confirming peer, unless a missing voter's disk is empty or corrupt.
-// A copy that has moved a replica lists a voter that is absent from the cluster's disks, and so looks lost.
+// checkConfirmingPeers keeps an automatic recovery from passing a member without a confirming peer. An empty or corrupt
+// disk confirms nothing, because a copy that has run looks the same beside it. Only an operator can tell the two apart.
 func (g *group) checkConfirmingPeers() error {
-	if g.authority.IsOperator || len(g.missing) != 1 {
+	if g.authority.IsOperator || len(g.missing) > 1 {
 		return nil
 	}
-	voter := g.missing[0]
-	server := g.survey.findServer(voter.Address)
-	report := server.findReplica(g.shard)
-	if isOlderState := report == nil && server.NodeID == voter.NodeID || report != nil && report.ID < voter.ID; !isOlderState {
-		return nil
+	failed := keyspace.ListAddresses(g.missing)
+	for _, m := range g.members {
+		if m.isDamaged() && g.isRequired(m.ID) {
+			failed = append(failed, m.Address)
+		}
 	}
+	if address := g.findUnconfirmedMember(); address != "" && len(failed) > 0 {
+		return fmt.Errorf("%w: only %s has the commits since a restart of all voters, and the replicas at %v are lost or damaged", ErrNoConfirmingPeer, address, failed)
+	}
+	return nil
+}
+
+// findUnconfirmedMember returns the address of a restarted member whose last cold start no other member has, or an empty one.
+func (g *group) findUnconfirmedMember() keyspace.Address {
 	for _, m := range g.members {
 		term := m.Report.History.FindColdStartTerm(m.Report.Membership)
 		isConfirmingPeer := func(other Member) bool { return other.ID != m.ID && other.getLastEntry().Term >= term }
@@ -55,8 +63,8 @@ func (g *group) checkConfirmingPeers() error {
 		// A new child has only its parent's commits, and a voter that has skipped the split is absent too.
 		mayBeNewChild := !hasOtherLog && m.Report.Commit == m.Report.Membership.Entry
 		if term != 0 && m.getLastEntry().Term >= term && !m.Report.HasRejoined && !mayBeNewChild && !slices.ContainsFunc(g.members, isConfirmingPeer) {
-			return fmt.Errorf("%w: only %s has the commits since a restart of all voters, and %s lacks replica %d", ErrNoConfirmingPeer, m.Address, voter.Address, voter.ID)
+			return m.Address
 		}
 	}
-	return nil
+	return ""
 }

@@ -38,9 +38,14 @@ func TestDamagedLogWithAColdStartIsCopiedBesideAnOldCopy(t *testing.T) {
 	damaged := newColdStartReport(replicaA, state)
 	damaged.Replicas[0].Condition = ConditionDamaged
 	survey := &Survey{Servers: []ServerReport{damaged, newServerReport(replicaB, ConditionIntact, state), newServerReport(replicaC, ConditionIntact, state)}}
-	plan, err := NewPlan(keyspace.MetaShardID, survey, Authority{})
+	// The damaged disk may be a copy that has run.
+	_, err := NewPlan(keyspace.MetaShardID, survey, Authority{})
+	require.ErrorIs(t, err, ErrNoConfirmingPeer)
+
+	plan, err := NewPlan(keyspace.MetaShardID, survey, Authority{IsOperator: true})
 	require.NoError(t, err)
 	require.Equal(t, replicaA, plan.Force.Source)
+	require.Equal(t, replicaA.Address, plan.UnconfirmedMember)
 }
 
 func TestWaitForAnotherShardSaysSo(t *testing.T) {

@@ -51,6 +51,8 @@ type Plan struct {
 	LacksKnownCommits bool
 	// SkipsVoters reports a survivor that is compared only because commits are lost anyway.
 	SkipsVoters bool
+	// UnconfirmedMember, unless empty, is the server of a member that may run on a copy that has run. Only an operator's plan passes one.
+	UnconfirmedMember keyspace.Address
 	// Reverted is all of a plan that comes with ErrOnlySplitRows.
 	Reverted []Member
 }
@@ -101,7 +103,7 @@ func (g *group) plan() (Plan, error) {
 	if !isFound {
 		return g.planWithoutSurvivor()
 	}
-	plan.Survivor, plan.Members = survivor, g.listReplicasToStop()
+	plan.Survivor, plan.Members, plan.UnconfirmedMember = survivor, g.listReplicasToStop(), g.findUnconfirmedMember()
 	plan.SkipsVoters = survivor.Report.PrefixCondition == 0 && !g.known.HasRemoved(survivor.ID) &&
 		!slices.ContainsFunc(candidates, func(m Member) bool { return m.ID == survivor.ID })
 	for _, m := range g.members {

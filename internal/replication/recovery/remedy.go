@@ -23,8 +23,9 @@ var remedies = []remedy{
 	{ErrNoConfirmingPeer, runbook.NoConfirmingPeer,
 		"no file has been deleted: if the server that has those commits was started on a directory that has run in " +
 			"a copy of the cluster, stop it, keep that directory, and start it on its own one or on a new one; " +
-			"otherwise leave it running, because it may hold the only copy of confirmed orders, and give a new " +
-			"directory to the server that lacks them and was started on an old copy, or that has been declared lost"},
+			"otherwise leave it running, because it may hold the only copy of confirmed orders, give a new " +
+			"directory to any server that was started on an old copy, or that has been declared lost, and confirm the " +
+			"commits with `jorvik node declare-lost` and the address of the voter that is lost or damaged"},
 	{ErrDiverged, runbook.HistoryDiverged,
 		"no file has been deleted: stop the server whose directory has run in a copy of the cluster, or holds " +
 			"commits that `--accept-loss` gave up, keep that directory, and start the server on its own one or on a " +

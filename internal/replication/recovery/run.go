@@ -162,12 +162,27 @@ func (r *Run) planGroups(survey *Survey) (results []Result) {
 
 func (r *Run) getAuthority(shard keyspace.ShardID, survey *Survey) Authority {
 	authority := r.Authority
+	if len(authority.Named) > 0 && errors.Is(checkPlan(shard, survey, authority), ErrHalfDeclared) {
+		// A voter whose server reports its loss needs no declaration. The command then only confirms the others' history (S28).
+		g := newGroup(shard, survey, authority, false)
+		authority.Named = slices.DeleteFunc(slices.Clone(authority.Named), func(id keyspace.NodeID) bool {
+			return slices.ContainsFunc(g.missing, func(voter keyspace.Replica) bool { return voter.NodeID == id && g.isLost(voter) })
+		})
+		if checkPlan(shard, survey, authority) != nil {
+			authority = r.Authority
+		}
+	}
 	if len(r.NamedRunning) > 0 {
 		if plan, err := NewPlan(shard, survey, authority); errors.Is(err, ErrNoSurvivor) || len(plan.NewerLogs) > 0 || plan.SkipsVoters {
 			authority.Named = slices.Concat(authority.Named, r.NamedRunning)
 		}
 	}
 	return authority
+}
+
+func checkPlan(shard keyspace.ShardID, survey *Survey, authority Authority) error {
+	_, err := NewPlan(shard, survey, authority)
+	return err
 }
 
 // Recover continues from a first survey: it stops the members of each group that

@@ -41,6 +41,9 @@ type Config struct {
 	// FetchCommitRecords asks the metadata group for the records of the shards that overlap ranges. It calls done once,
 	// on any goroutine. If it is nil, a data shard's replica rejoins without a record.
 	FetchCommitRecords func(ranges []keyspace.Range, done func(recovery.CommitRecords, error))
+	// SurveySeeds asks the other servers in --join for their reports on all shards, and lists those that do not answer. It calls done
+	// once, on any goroutine. If it is nil, a sole voter waits only for RecoveryDelay.
+	SurveySeeds func(done func(reports []recovery.ServerReport, silent []keyspace.Address))
 	// HasJoined, if not nil, reports whether the node belongs to a cluster. Until then it hands over its leaderships.
 	HasJoined func() bool
 

@@ -62,5 +62,6 @@ func TestKnownBugOldCopyBesideALaggingServerNeedsAnOperator(t *testing.T) {
 	}
 	c.nodes[1].eraseDisk()
 	c.nodes[1].start()
+	c.confirmHistory(c.nodes[0], c.nodes[1])
 	c.writeMany(positionCount)
 }

@@ -93,9 +93,10 @@ func (c *cluster) restartBesideOldCopy(restarted ...*testNode) {
 // The three disks are those of a cluster whose node 0 runs on a copy. The machines require every commit.
 func TestOnlyDiskWithAColdStartWaitsUntilTheOldCopyIsGone(t *testing.T) {
 	for name, endWait := range map[string]func(*cluster, *testNode){
-		"empty disk": func(_ *cluster, n *testNode) {
+		"empty disk": func(c *cluster, n *testNode) {
 			n.eraseDisk()
 			n.start()
+			c.confirmHistory(c.nodes[0], n)
 		},
 		"declaration": func(c *cluster, n *testNode) {
 			n.Kill()

@@ -219,6 +219,7 @@ func TestDeclaredServersThatReturnBlockNoRecovery(t *testing.T) {
 	for _, n := range c.nodes {
 		n.start()
 	}
+	c.confirmHistory(c.nodes[3], c.nodes[2])
 	c.writeMany(positionCount)
 }
 

@@ -60,6 +60,7 @@ type Host struct {
 	diskSpaceWait   diskSpaceWait
 	unsplit         unsplitRanges
 	commitRecords   commitRecordCache
+	seedCheck       seedCheck
 	healthView      atomic.Pointer[health.View]
 
 	// mutex guards the fields below. No message is sent while it is held.
@@ -228,6 +229,7 @@ func (h *Host) tick() {
 	h.detectFailures()
 	h.supervisePeerWatch()
 	h.fetchCommitRecords()
+	h.superviseSeedCheck()
 	h.superviseGroups()
 	h.superviseRetainedLogs()
 	h.scheduleCheckpoints()

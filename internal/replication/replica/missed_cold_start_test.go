@@ -49,6 +49,7 @@ func TestWaitBesideALaggingVoterEndsWithTheOldCopy(t *testing.T) {
 				if restored.Kill(); isErased {
 					restored.eraseDisk()
 					restored.start()
+					c.confirmHistory(current, restored)
 				} else {
 					c.RunFor(5 * time.Second)
 					c.declareLost(restored)

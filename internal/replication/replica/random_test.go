@@ -224,6 +224,9 @@ func (r *faultRun) eraseOldCopy() bool {
 	r.t.Logf("erasing the old copy of %s", r.restoredNode.Address())
 	r.restoredNode.eraseDisk()
 	r.restoredNode.start()
+	r.RunFor(time.Second)
+	// The command changes nothing if the shards have recovered by themselves, and the caller checks its effect otherwise.
+	_, _ = r.tryDeclareLost(false, r.restoredNode)
 	r.restoredNode = nil
 	return true
 }

@@ -68,6 +68,8 @@ func (r *replica) checkReadiness(state publishedState) error {
 			return fmt.Errorf("%w, for which the servers at %v must answer or be named too", err, others)
 		}
 		return err
+	case state.awaitsSeeds && r.host.seedCheck.failure.Load() != nil:
+		return *r.host.seedCheck.failure.Load()
 	case state.awaitsCommitRecord:
 		return runbook.NoMetadataLeader.Errorf("shard %d waits for the metadata group, which knows its last commit", r.shard)
 	case !state.hasRejoined || state.isWarming:

@@ -22,6 +22,8 @@ type rejoinState struct {
 	required, awaited []keyspace.Replica
 	// recordRequest is nil until requestCommitRecord.
 	recordRequest *commitRecordRequest
+	// awaitsSeeds reports a sole voter that waits for the host's seedCheck.
+	awaitsSeeds bool
 	// repeatedAt is the time of the last call of repeatRejoinRequests that sent any.
 	repeatedAt time.Duration
 }
@@ -144,8 +146,10 @@ func (r *replica) evaluateRejoin() {
 	former := r.rejoin.Rejoin
 	r.rejoin.required, r.rejoin.awaited = r.rejoin.ListRequired(r.id, state)
 	r.requestCommitRecord()
-	// A sole voter has nobody to ask. If its disk is an old copy, the group's later members need time to reach it.
-	if len(r.rejoin.required) == 0 && state.Log.GetLast().Index > 1 && r.host.clock.GetTick() < r.host.clock.CountTicks(r.config.RecoveryDelay) {
+	isSoleVoter := len(r.rejoin.required) == 0 && state.Log.GetLast().Index > 1
+	r.rejoin.awaitsSeeds = isSoleVoter && r.host.awaitsSeeds()
+	// The delay confirms nothing. It lets later members that --join omits reach an old copy.
+	if r.rejoin.awaitsSeeds || isSoleVoter && r.host.clock.GetTick() < r.host.clock.CountTicks(r.config.RecoveryDelay) {
 		return
 	}
 	if r.histories.GetUnconfirmedTerm() != 0 || r.awaitsCommitRecord() {

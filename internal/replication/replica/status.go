@@ -82,6 +82,8 @@ type publishedState struct {
 	// awaitsCommitRecord is the result of that method.
 	awaitsCommitRecord bool
 	isWarming          bool
+	// awaitsSeeds is that of rejoinState.
+	awaitsSeeds bool
 	// hasClientCommits reports that the registration has some.
 	hasClientCommits bool
 	// isOpening holds until the first attempt to open the store has ended.
@@ -137,7 +139,7 @@ func (r *replica) publishState() {
 		conflict: r.histories.CheckConflict(), isAbandoned: r.histories.IsAbandoned(), awaitsCommitRecord: r.awaitsCommitRecord(),
 		isOpening: r.phase == phaseLoading && !r.isInitialized() && !r.hasFailed, unverifiedPeers: r.histories.ListUnverifiedPeers(),
 		membership: r.membership, descriptor: r.appliedMembership.Descriptor, leader: leader,
-		checkpointHistory: r.checkpoint.history, hasClientCommits: len(r.registration.ClientCommits) > 0,
+		checkpointHistory: r.checkpoint.history, hasClientCommits: len(r.registration.ClientCommits) > 0, awaitsSeeds: r.rejoin.awaitsSeeds,
 		required: r.rejoin.required, awaited: r.rejoin.awaited, heldRange: r.getHeldRange(), unconfirmedParent: r.unconfirmedParent,
 		term: r.term, commitIndex: r.commitIndex, appliedIndex: r.applied.Index, checkpointIndex: r.checkpoint.index,
 		proposalCount: r.proposalCount, proposalBytes: r.proposalBytes, periodicEntryCount: r.periodicEntryCount,

@@ -204,7 +204,7 @@ func (n *Node) newHostConfig(config *Config) replica.Config {
 		FS: config.FS, Engine: config.Engine, Directory: config.FS.PathJoin(config.Directory, hostDirectory),
 		WriteBufferBytes: memory.WriteBufferBytes, CheckpointBytes: memory.CheckpointBytes, MaxUncommittedBytes: memory.MaxUncommittedBytes,
 		Log: limitLogSize(memory.Log, config.FS, config.Directory), WatchPeers: n.monitor.Watch, HasJoined: n.metaServer.HasJoined,
-		FetchCommitRecords: n.metaClient.FetchCommitRecords, CheckpointConcurrency: config.CheckpointConcurrency,
+		FetchCommitRecords: n.metaClient.FetchCommitRecords, SurveySeeds: n.metaServer.SurveySeeds, CheckpointConcurrency: config.CheckpointConcurrency,
 		GetFitness: func() peer.Fitness {
 			_, isInBackoff := n.monitor.GetView()
 			return peer.Fitness{

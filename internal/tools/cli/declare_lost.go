@@ -25,7 +25,8 @@ Each shard without a leader continues from the newest log on the other nodes. Th
 finds and does, asks nothing, and exits with 0 only if every shard then commits. It needs neither gateways
 nor a metadata quorum, and has no effect on later faults.
 
-It trusts the remaining disks: if one is an old copy, an order that only the declared nodes had is lost.
+It trusts the remaining disks: if one is an old copy, or has run in a copy of the cluster, an order that
+only the declared nodes had is lost.
 A shard that lacks a known commit, or a majority of its voters, stays unavailable until you pass
 --accept-loss, which needs no address. Start a declared node again only on an empty data directory, and
 keep its present one until you have checked the latest confirmed orders.

@@ -155,6 +155,10 @@ func describePlan(plan recovery.Plan) string {
 	for _, member := range plan.NewerLogs {
 		text += fmt.Sprintf("\n  the log at %s is newer, up to %s, and is not used", member.Address, formatEntry(member.Report.Log.GetLast()))
 	}
+	if plan.UnconfirmedMember != "" {
+		text += fmt.Sprintf("\n  warning: only %s has the commits since a restart of all voters; if its directory has run in a copy of the cluster,"+
+			"\n  they are the copy's, and the cluster's own are only on the declared disk", plan.UnconfirmedMember)
+	}
 	if plan.LacksKnownCommits {
 		text += "\n  the commits that the survivor lacks are lost"
 	} else if plan.LosesCommits {

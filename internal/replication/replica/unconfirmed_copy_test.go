@@ -1,0 +1,47 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/jorvik-market/jorvik/internal/disk/storage"
+	"github.com/jorvik-market/jorvik/internal/replication/recovery"
+)
+
+// confirmHistory requires that current waits for a confirming peer, and ends that wait by declaring the former disk of erased lost.
+func (c *cluster) confirmHistory(current, erased *testNode) {
+	c.t.Helper()
+	c.RunFor(15 * time.Second)
+	require.ErrorIs(c.t, current.host.CheckReadiness(), recovery.ErrNoConfirmingPeer)
+	c.declareLost(erased)
+}
+
+// Node 2 lags, node 0 starts on a copy that has run, and node 1 has lost the cluster's commits.
+func TestLostDiskConfirmsNoCopyThatHasRun(t *testing.T) {
+	for name, startWithoutCommits := range map[string]func(*cluster, *testNode){
+		"empty disk": func(_ *cluster, n *testNode) {
+			n.eraseDisk()
+			n.start()
+		},
+		"corrupt store": func(c *cluster, n *testNode) {
+			n.start()
+			c.RunFor(100 * time.Millisecond)
+			n.failMachine(firstShard, storage.ErrCorrupt)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, clusterOptions{})
+			c.writeMany(positionCount)
+			c.RunFor(time.Second)
+			c.nodes[0].restoreDisk(c.runCopy(c.copyDisks(), func() { c.writeMany(positionCount) })[0])
+			c.nodes[0].hasOtherHistory = true
+			startWithoutCommits(c, c.nodes[1])
+			c.nodes[0].start()
+			c.nodes[2].start()
+			c.requireNoNewValue(15 * time.Second)
+			require.ErrorIs(t, c.nodes[0].host.CheckReadiness(), recovery.ErrNoConfirmingPeer)
+		})
+	}
+}
