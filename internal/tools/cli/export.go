@@ -92,7 +92,7 @@ func addCursorFlags(cmd *cobra.Command, changedAfterTS *uint64, clusterID *strin
 
 func getOrderRecords(order *jorvikv1.Order) (records [][]string) {
 	amount, refundedAmount, releasedAmount := order.Amount, order.RefundedAmount, order.ReleasedAmount
-	metadata := csvimport.EscapeText(formatMetadata(order.Metadata))
+	metadata := csvimport.EscapeJSON(formatMetadata(order.Metadata))
 	for index, line := range order.Lines {
 		lineAmount := ""
 		if line.Amount != nil {

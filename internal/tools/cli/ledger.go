@@ -50,8 +50,9 @@ func getLedgerRecords(entry *jorvikv1.LedgerEntry) (records [][]string) {
 		record := []string{
 			strconv.FormatUint(entry.CommitTs, 10), formatTimestamp(entry.CommitTs),
 			strings.ToLower(strings.TrimPrefix(entry.Kind.String(), "LEDGER_ENTRY_KIND_")),
+			csvimport.EscapeText(entry.RequestId), csvimport.EscapeFormulas(entry.TokenName), csvimport.EscapeFormulas(entry.Reason),
 		}
-		for _, text := range []string{entry.RequestId, entry.TokenName, entry.Reason, entry.ShopperId, entry.OrderId, entry.SaleId, line.ItemId} {
+		for _, text := range []string{entry.ShopperId, entry.OrderId, entry.SaleId, line.ItemId} {
 			record = append(record, csvimport.EscapeText(text))
 		}
 		records = append(records, append(record,

@@ -107,7 +107,7 @@ func TestStageRefusesItemsThatMustNotBeSold(t *testing.T) {
 		{Items, "item_id,paused,stock\nrug,FALSE,1\nlamp,TRUE,5\n", `line 3: column "paused"`},
 		{Items, "item_id,stock,is_active\nA,1,1\nB,1,0\n", `line 3: column "is_active"`},
 		{Items, "item_id,stock,status\nA,1,active\nB,1,Revoked\n", `line 3: column "status"`},
-		{Items, "item_id,stock,opens_at,closes_at,paused,status\nlamp,5,null,,false,active\nrug,1\n", ""},
+		{Items, "item_id,stock,opens_at,closes_at,paused,status\nlamp,5,null,,false,active\nrug,1,,,,\n", ""},
 	})
 }
 

@@ -95,7 +95,7 @@ func (h *Header) assignCouponColumns(columns CouponColumns) error {
 	return nil
 }
 
-// parseRedemption takes the trimmed cells of a row. It refuses one that ends before a cell that may have had a mark.
+// parseRedemption takes the trimmed cells of a row.
 func (h *Header) parseRedemption(cells []string) (redemption Redemption, err error) {
 	for _, index := range h.unnamedIndexes {
 		if cell := getCell(cells, index); cell != "" {
@@ -105,9 +105,6 @@ func (h *Header) parseRedemption(cells []string) (redemption Redemption, err err
 	}
 	for _, column := range h.markColumns {
 		switch cell := strings.ToLower(getCell(cells, column.index)); {
-		case column.index >= len(cells):
-			return 0, fmt.Errorf("the row ends before column %q, which may have marked the coupon as unusable; "+
-				"the file is truncated, or the row lacks the delimiter before an empty cell", column.name)
 		case cell == "", column.isFlag && (cell == "0" || cell == "false" || cell == "no"):
 		case !column.isFlag, cell == "1", cell == "true", cell == "yes":
 			redemption = max(redemption, column.redemption)
@@ -117,19 +114,6 @@ func (h *Header) parseRedemption(cells []string) (redemption Redemption, err err
 		}
 	}
 	return redemption, nil
-}
-
-// checkUnterminatedRow takes an unmarked last row without a line break, whose last cell may be truncated. A truncated
-// mark is empty or invalid, and a truncated code may be that of a redeemed coupon in the lost rows.
-func (h *Header) checkUnterminatedRow(cells []string) error {
-	lastIndex := len(cells) - 1
-	for _, column := range h.markColumns {
-		if lastIndex == h.idIndex || lastIndex == column.index && cells[lastIndex] == "" {
-			return fmt.Errorf("the file ends in column %q without a line break, so it may be truncated, and the coupon may be unusable; "+
-				"if the file is complete, end it with a line break", trimPadding(h.cells[lastIndex]))
-		}
-	}
-	return nil
 }
 
 func (h *Header) isMarkedRedeemed(cells []string) bool {

@@ -12,11 +12,15 @@ const formulaCharacters = "=+-@＝＋－＠"
 
 var errAmbiguousApostrophe = errors.New("starts with an apostrophe, which may be a spreadsheet's text marker; remove it, or double it if it is part of the identifier")
 
-// formulaErrorExpression matches what a spreadsheet saves for a formula that has failed.
-const formulaErrorExpression = `#(N/A|NAME\?|(REF|VALUE|DIV/0|NUM|NULL)!)`
+// formulaErrorExpression matches the shape of what a spreadsheet saves for a formula that has failed, in any language:
+// a # and no digit but that of #DIV/0!, or LibreOffice's word for an error and a code from 500 on.
+const formulaErrorExpression = `#\D+(/0!)?|(\p{Lu}\p{Ll}+|[\p{Lo}\p{Lm}]+)\pZ?:5[0-4]\d`
 
 var (
-	spreadsheetArtifact = regexp.MustCompile(`(?i)^(\d([.,]\d+)?E\+\d+|` + formulaErrorExpression + `|(grand |sub)?totals?:?|coupon[_ ]?code|\x60{3})$`)
+	spreadsheetArtifact = regexp.MustCompile(`^(\d([.,]\d+[Ee][+-]?|[Ee]\+)\d+|` + formulaErrorExpression +
+		`|(?i:(grand |sub)?totals?:?|coupon[_ ]?code)|\x60{3})$`)
+	// An error value without a sign such as ! or / is an abbreviation like #NV, or is not ASCII.
+	hashtagPattern = regexp.MustCompile(`^#[A-Za-z-]{5,}$`)
 	// Shops write these as '007, so that a spreadsheet does not convert them to numbers or dates.
 	numericText = regexp.MustCompile(`^\d[\d .,:/Ee+-]*$`)
 	// In many locales a spreadsheet also starts a new cell after a semicolon.
@@ -27,14 +31,32 @@ var (
 // EscapeText returns the CSV cell for an identifier. It adds an apostrophe wherever a spreadsheet
 // would start a formula, and wherever an import would trim or reject the identifier.
 func EscapeText(text string) string {
-	if strings.Contains(text, ";") {
-		text = embeddedFormula.ReplaceAllString(text, ";'$1")
-	}
+	text = escapeEmbeddedFormulas(text, ";'$1")
 	prefix, suffix := getEscapes(text)
 	if strings.HasPrefix(text, "'") {
 		prefix = "'"
 	}
 	return prefix + text + suffix
+}
+
+// EscapeFormulas returns the CSV cell for text that no import reads. It adds an apostrophe only where a
+// spreadsheet would start a formula.
+func EscapeFormulas(text string) string {
+	first, _ := utf8.DecodeRuneInString(strings.TrimLeftFunc(text, func(r rune) bool { return r == '\'' || isPadding(r) }))
+	if strings.ContainsRune(formulaCharacters, first) {
+		text = "'" + text
+	}
+	return escapeEmbeddedFormulas(text, ";'$1")
+}
+
+// EscapeJSON returns the CSV cell for a JSON object. It has the same value, and no part that a spreadsheet would run.
+func EscapeJSON(object string) string { return escapeEmbeddedFormulas(object, `\u003b$1`) }
+
+func escapeEmbeddedFormulas(text, template string) string {
+	if !strings.Contains(text, ";") {
+		return text
+	}
+	return embeddedFormula.ReplaceAllString(text, template)
 }
 
 // unescapeText removes the apostrophes of EscapeText, and the text markers of other programs' exports.
@@ -77,12 +99,14 @@ func isPadding(r rune) bool {
 
 // isSpreadsheetArtifact reports whether cell is more likely written by a spreadsheet than an identifier.
 func isSpreadsheetArtifact(cell string) bool {
-	if cell == "" || len(cell) > 24 {
+	const maxArtifactSize = 64
+	if len(cell) < 2 || len(cell) > maxArtifactSize {
 		return false
 	}
-	// This spares nearly every identifier the regular expression.
-	isCandidate := cell[0] == '#' || strings.Contains(cell, "+") || (strings.Contains("cgstCGST`", cell[:1]) && !hasDigit(cell))
-	return isCandidate && spreadsheetArtifact.MatchString(cell)
+	// This spares nearly every identifier the regular expressions.
+	isCandidate := cell[0] == '#' || hasDigit(cell[:1]) && strings.Contains(".,Ee", cell[1:2]) || strings.Contains(cell, ":5") ||
+		strings.Contains("cgstCGST`", cell[:1]) && !hasDigit(cell)
+	return isCandidate && spreadsheetArtifact.MatchString(cell) && !hashtagPattern.MatchString(cell)
 }
 
 // findStrayCharacter returns a character of text that gets into a cell by copying or by a failed

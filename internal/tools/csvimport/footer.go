@@ -5,10 +5,16 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 )
 
-// minSummandCount keeps short files with values such as 1, 2 and 3 from looking like a total.
-const minSummandCount = 3
+const (
+	// minSummandCount keeps short files with values such as 1, 2 and 3 from looking like a total.
+	minSummandCount = 3
+	// maxLabelCount bounds the memory for a catalog in which many IDs have the wording of a total.
+	maxLabelCount = 100_000
+)
 
 var (
 	summaryWords = []string{
@@ -22,17 +28,19 @@ var (
 
 // isFooterLabel reports whether cell has the wording of a summary row or of a report's last lines.
 func isFooterLabel(cell string) bool {
-	if !strings.ContainsAny(cell, " :(*") {
+	if !strings.ContainsFunc(cell, isLabelSeparator) {
 		// This spares nearly every identifier the regular expression.
-		return isSummaryWord(cell) || strings.EqualFold(cell, "count") || (len(cell) >= 3 && strings.Trim(cell, "-=_") == "")
+		return !hasDigit(cell) && (isSummaryWord(cell) || strings.EqualFold(cell, "count") || len(cell) >= 3 && strings.Trim(cell, "-=_") == "")
 	}
-	for word := range strings.FieldsFuncSeq(cell, func(r rune) bool { return strings.ContainsRune(" :()*", r) }) {
+	for word := range strings.FieldsFuncSeq(cell, isLabelSeparator) {
 		if isSummaryWord(word) {
 			return true
 		}
 	}
 	return reportLinePattern.MatchString(cell)
 }
+
+func isLabelSeparator(r rune) bool { return r == ' ' || r == ':' || r == '(' || r == ')' || r == '*' }
 
 func isSummaryWord(word string) bool {
 	return slices.ContainsFunc(summaryWords, func(summaryWord string) bool {
@@ -51,62 +59,127 @@ func hasDigit(text string) bool {
 
 func hasSpace(text string) bool { return strings.Contains(text, " ") }
 
-// footerDetector finds summary rows. Wording alone is not enough, because "Total Recall" can be an
-// item: the row must also be the last one, or hold the sum of the rows above.
+// idForms are the ways in which the label of a total, in any language, can differ from all IDs of its file.
+var idForms = [...]func(cell string) bool{
+	hasSpace,
+	func(cell string) bool { return !hasDigit(cell) },
+	func(cell string) bool {
+		first, _ := utf8.DecodeRuneInString(cell)
+		return unicode.IsLetter(first) && !unicode.IsLower(first)
+	},
+}
+
+// rowSum is the sum of some rows' values, and the number of those that are not 0.
+type rowSum struct{ value, summandCount int64 }
+
+func (s *rowSum) add(value int64) {
+	if value != 0 {
+		s.value, s.summandCount = s.value+value, s.summandCount+1
+	}
+}
+
+func (s rowSum) subtract(value int64) rowSum {
+	if value != 0 {
+		s.value, s.summandCount = s.value-value, s.summandCount-1
+	}
+	return s
+}
+
+func (s rowSum) isValueOf(row writtenRow) bool { return s.summandCount > 0 && s.value == row.value }
+
+// writtenRow is a row with its ID as written.
+type writtenRow struct {
+	cell        string
+	line, value int64
+}
+
+// footerDetector finds summary rows. Wording alone is not enough, because "Total Recall" can be an item. A row is a
+// total if its ID is unlike the others, in wording or in form, and its value is the sum of the rows that it can
+// summarize: all others, or for such wording those up to the next or the previous one. Wording suffices in the last row.
 type footerDetector struct {
 	header *Header
 
-	last     Row
-	lastCell string // The ID of last, as written.
-
-	// These describe the rows above last.
-	sum                               int64
-	summandCount                      int64
-	hasIDWithSpace, hasIDWithoutDigit bool
+	// labels are the rows with the wording of a summary. lastLabel is the last of them, and sectionTotal the
+	// first whose value is the sum of the rows below it, up to the next.
+	labels                  []writtenRow
+	lastLabel, sectionTotal writtenRow
+	// all covers every row, data those that are no labels, and section those after lastLabel.
+	all, data, section rowSum
+	lastLine           int64
+	// forms has the number of IDs with each of idForms, and the last of them.
+	forms [len(idForms)]struct {
+		count int64
+		row   writtenRow
+	}
+	isFinished bool
 }
 
 // addRow takes the valid rows in file order.
 func (d *footerDetector) addRow(row Row, idCell string) error {
-	if d.lastCell != "" {
-		d.hasIDWithSpace = d.hasIDWithSpace || hasSpace(d.lastCell)
-		d.hasIDWithoutDigit = d.hasIDWithoutDigit || !hasDigit(d.lastCell)
-		if d.last.Value != 0 {
-			d.sum, d.summandCount = d.sum+d.last.Value, d.summandCount+1
+	written := writtenRow{idCell, row.Line, row.Value}
+	switch isLabel := !hasTextMarker(idCell) && isFooterLabel(idCell); {
+	// Without a value column, any line of text is a valid row.
+	case isLabel && (d.header.valueIndex < 0 || d.section.isValueOf(written) || d.all.isValueOf(written)):
+		d.lastLabel, d.section = writtenRow{}, rowSum{}
+		return d.newLabelError(written)
+	case d.header.valueIndex < 0:
+		return nil
+	case isLabel:
+		d.endSection()
+		if d.lastLabel = written; len(d.labels) < maxLabelCount {
+			d.labels = append(d.labels, written)
+		}
+	default:
+		d.data.add(row.Value)
+		d.section.add(row.Value)
+	}
+	d.all.add(row.Value)
+	d.lastLine = row.Line
+	for index, hasForm := range idForms {
+		if form := &d.forms[index]; form.count < 2 && hasForm(idCell) {
+			form.count, form.row = form.count+1, written
 		}
 	}
-	d.last, d.lastCell = row, idCell
-	// Without a value column, any line of text is a valid row.
-	if d.header.valueIndex < 0 || d.isLastValueSum() {
-		return d.checkLabel()
-	}
 	return nil
 }
 
-func (d *footerDetector) isLastValueSum() bool { return d.summandCount > 0 && d.last.Value == d.sum }
+func (d *footerDetector) endSection() {
+	if d.sectionTotal.cell == "" && d.section.isValueOf(d.lastLabel) {
+		d.sectionTotal = d.lastLabel
+	}
+	d.section = rowSum{}
+}
 
-func (d *footerDetector) checkLabel() error {
-	cell := d.lastCell
-	if strings.HasPrefix(cell, "'") || !isFooterLabel(cell) {
+// takeProblem is called at the end of the file, and returns a problem at most once.
+func (d *footerDetector) takeProblem() *LineError {
+	if d.isFinished {
 		return nil
 	}
-	d.lastCell = "" // The row is reported once, and is not a summand.
-	return fmt.Errorf("%s %q looks like a total or a footer; delete the row, or if it is the identifier, write it as '%s",
-		d.header.Schema.IDColumn, cell, cell)
-}
-
-// checkLastRow is called at the end of the file. It also finds a total in unknown words, whose label
-// has another form than every ID. An export is exempt from that, because its row order is arbitrary.
-func (d *footerDetector) checkLastRow() error {
-	cell, schema := d.lastCell, d.header.Schema
-	if err := d.checkLabel(); err != nil || cell == "" {
-		return err
+	d.isFinished = true
+	d.endSection()
+	for _, label := range append(d.labels, d.sectionTotal, d.lastLabel) {
+		isTotal := label == d.sectionTotal || label.line == d.lastLine || d.data.isValueOf(label) || d.all.subtract(label.value).isValueOf(label)
+		if label.cell != "" && isTotal {
+			return &LineError{Line: label.line, Cause: d.newLabelError(label)}
+		}
 	}
-	d.lastCell = ""
-	hasOtherForm := (hasSpace(cell) && !d.hasIDWithSpace) || (!hasDigit(cell) && !d.hasIDWithoutDigit)
-	if hasOtherForm && d.isLastValueSum() && d.summandCount >= minSummandCount &&
-		!strings.HasPrefix(cell, "'") && !slices.Contains(d.header.IgnoredColumns, schema.ExportColumn) {
-		return fmt.Errorf("%s %q looks like a total, because its %s %d is the sum of all rows above; delete the row, or if it is data, move it up",
-			schema.IDColumn, cell, schema.ValueColumn, d.sum)
+	// An export is exempt, because it marks only IDs with the wording of a total.
+	for _, form := range d.forms {
+		row, others, schema := form.row, d.all.subtract(form.row.value), d.header.Schema
+		if form.count == 1 && others.isValueOf(row) && others.summandCount >= minSummandCount && !hasTextMarker(row.cell) && !d.header.isExport() {
+			return &LineError{Line: row.line, Cause: fmt.Errorf(
+				`%s %q looks like a total, because its %s %d is the sum of all other rows; delete the row, or if it is the identifier, write it as ="%[2]s"`,
+				schema.IDColumn, row.cell, schema.ValueColumn, row.value)}
+		}
 	}
 	return nil
+}
+
+func (d *footerDetector) newLabelError(row writtenRow) error {
+	return fmt.Errorf("%s %q looks like a total or a footer; delete the row, or if it is the identifier, write it as '%[2]s", d.header.Schema.IDColumn, row.cell)
+}
+
+// hasTextMarker reports whether the author of cell has confirmed it as an identifier.
+func hasTextMarker(cell string) bool {
+	return strings.HasPrefix(cell, "'") || strings.HasPrefix(cell, `="`)
 }

@@ -1,6 +1,8 @@
 package csvimport
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -44,4 +46,26 @@ func TestStageAcceptsRowsThatOnlyResembleFooter(t *testing.T) {
 		assert.EqualValues(t, strings.Count(text, "\n")-1, staged.RowCount, text)
 		staged.Close()
 	}
+}
+
+func TestStageRefusesATotalInAnyRow(t *testing.T) {
+	rows := []string{"shopper-1,50000\n", "shopper-2,20000\n", "shopper-3,7500\n", "shopper-4,1999\n"}
+	for _, label := range []string{"Total balance", "Summe", "Łącznie", "all 4 shoppers", "합계"} {
+		for index := range len(rows) + 1 {
+			text := "shopper_id,balance\n" + strings.Join(slices.Insert(slices.Clone(rows), index, label+",79499\n"), "")
+			checkFiles(t, []fileCase{
+				{Accounts, text, fmt.Sprintf("line %d: shopper_id %q looks like a total", index+2, label)},
+				{Accounts, strings.Replace(text, label, `="`+label+`"`, 1), ""},
+			})
+		}
+	}
+	checkFiles(t, []fileCase{
+		{Items, "item_id,stock\nSumme,9\nlamp,5\nrug,4\n", `line 2: item_id "Summe"`},
+		{Accounts, "shopper_id,balance\nYhteensä,9\nalice,4\nbob,3\ncarol,2\n", `line 2: shopper_id "Yhteensä"`},
+		{Items, "item_id,stock\nLeeds total,9\nW-1,5\nW-2,4\nYork total,7\nW-3,6\nW-4,2\n", `line 2: item_id "Leeds total"`},
+		{Items, "item_id,stock\nW-0,1\nYork total,8\nW-3,6\nW-4,2\n", `line 3: item_id "York total"`},
+		{Items, "item_id,stock\nTotal stock,17\nLeeds total,9\nYork total,8\nW-3,6\nW-1,5\nW-2,4\nW-4,2\n", `line 2: item_id "Total stock"`},
+		{Items, "item_id,stock\nTotal stock,13\nW-1,5\nDim Sum,1\nW-2,7\n", `line 2: item_id "Total stock"`},
+		{StockAdjustments, "request_id,item_id,delta\nTotal delta,all,-1\nr1,lamp,4\nr2,rug,-5\n", `line 2: request_id "Total delta"`},
+	})
 }

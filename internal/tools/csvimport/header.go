@@ -119,6 +119,11 @@ func matchHeader(cells []string, schemas []Schema) (header Header, isHeader bool
 	return header, true, nil
 }
 
+// isExport reports whether the file has the further column that Jorvik writes.
+func (h *Header) isExport() bool {
+	return h.Schema.ExportColumn != "" && containsColumn(h.cells, h.Schema.ExportColumn)
+}
+
 // normalizeColumnName makes "item_id", "Item ID" and "itemId" equal.
 func normalizeColumnName(name string) string {
 	return strings.Map(func(r rune) rune {

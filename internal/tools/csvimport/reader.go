@@ -40,14 +40,15 @@ func (e *LineError) Unwrap() error { return e.Cause }
 
 // rowReader parses the rows below a header.
 type rowReader struct {
-	header   Header
-	source   *recordLimiter
-	records  *csv.Reader
-	lastLine int64
-	isUTF16  bool
-	footer   footerDetector
-	shifts   shiftDetector
-	hashSeed maphash.Seed
+	header     Header
+	source     *recordLimiter
+	records    *csv.Reader
+	lastLine   int64
+	isUTF16    bool
+	footer     footerDetector
+	shifts     shiftDetector
+	truncation truncationDetector
+	hashSeed   maphash.Seed
 	// multilineRows counts the rows with a line break in a cell.
 	multilineRows MultilineRows
 }
@@ -72,15 +73,19 @@ func newRowReader(source io.Reader, columns CouponColumns, schemas []Schema) (*r
 	if before, _, isInvalid := bytes.Cut(prefix[:dataOffset], []byte(replacementCharacter)); isUTF16 && isInvalid {
 		return nil, &LineError{Line: 1 + int64(bytes.Count(before, []byte("\n"))), Cause: errInvalidUTF16}
 	}
+	if dataOffset > 0 && prefix[dataOffset-1] != '\n' {
+		return nil, &LineError{Line: header.Line, Cause: errors.New("the file ends in its header without a line break, so it may be truncated")}
+	}
 	if header.Schema == Coupons {
 		if err := header.assignCouponColumns(columns); err != nil {
 			return nil, &LineError{Line: header.Line, Cause: err}
 		}
 	}
-	limiter := &recordLimiter{source: buffered}
+	limiter := &recordLimiter{source: quoteTextFormulas(buffered, header.delimiter)}
 	reader := &rowReader{
 		header: header, source: limiter, records: newCSVReader(limiter, header.delimiter), lastLine: header.Line,
 		isUTF16: isUTF16, footer: footerDetector{header: &header}, hashSeed: maphash.MakeSeed(),
+		truncation: truncationDetector{&header, header.listGuardingIndexes()},
 	}
 	if err := reader.checkNoRowIsAboveHeader(prefix, dataOffset); err != nil {
 		return nil, err
@@ -106,14 +111,14 @@ func (r *rowReader) readRow() (Row, error) {
 			continue
 		}
 		row, err := r.parseRow(cells)
+		if !errors.Is(err, errInvalidUTF16) { // A truncation explains any other error.
+			err = cmp.Or(r.truncation.checkRow(cells, r.source.endsWithinLine(r.records.InputOffset())), err)
+		}
 		if err == nil {
 			err = cmp.Or(quotingError, r.shifts.addRow(&r.header, cells, r.lastLine))
 		}
 		if err == nil {
 			row.Redemption, err = r.header.parseRedemption(cells)
-		}
-		if err == nil && row.Redemption == NotRedeemed && r.source.endsWithinLine(r.records.InputOffset()) {
-			err = r.header.checkUnterminatedRow(cells)
 		}
 		if err == nil {
 			err = cmp.Or(checkRestrictions(r.header.restrictionColumns, cells), checkRestrictionsAreClear(r.header.restrictionColumns, cells))
@@ -138,8 +143,8 @@ func (r *rowReader) convertReadError(err error) error {
 		if problem := r.shifts.takeProblem(); problem != nil {
 			return problem
 		}
-		if cause := r.footer.checkLastRow(); cause != nil {
-			return &LineError{Line: r.footer.last.Line, Cause: cause}
+		if problem := r.footer.takeProblem(); problem != nil {
+			return problem
 		}
 	}
 	return fmt.Errorf("after line %d: %w", r.lastLine, err)

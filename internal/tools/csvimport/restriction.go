@@ -96,7 +96,7 @@ func checkRestrictions(columns []restrictionColumn, cells []string) error {
 // checkRestrictionsAreClear refuses a cell that is known neither to forbid use nor to permit it.
 func checkRestrictionsAreClear(columns []restrictionColumn, cells []string) error {
 	for _, column := range columns {
-		if column.index < len(cells) && column.isPermitted != nil && !column.isPermitted(cells[column.index]) {
+		if column.isPermitted != nil && !column.isPermitted(cells[column.index]) {
 			return fmt.Errorf(`column %q is %.40q, which does not show whether the item may be sold; write "active", delete the row, or delete the column if it does not apply`,
 				column.name, cells[column.index])
 		}

@@ -133,7 +133,7 @@ func (r *rowReader) checkNoRowIsAboveHeader(prefix []byte, dataOffset int) error
 
 // findRowID returns the ID cell of line, or nothing unless line resembles a row.
 func (r *rowReader) findRowID(line []byte) string {
-	cells, err := newCSVReader(bytes.NewReader(line), r.header.delimiter).Read()
+	cells, err := newCSVReader(quoteTextFormulas(bytes.NewReader(line), r.header.delimiter), r.header.delimiter).Read()
 	if err != nil || !r.resemblesRow(cells) {
 		return ""
 	}
