@@ -34,7 +34,7 @@ func runWithBackup(t *testing.T, duration time.Duration, tune func(*scenario), r
 	settings.maxLineCount, settings.maxBurstSize, settings.operationCount, settings.faultDuration = 2, 10, 200, duration
 	tune(&settings)
 	_, err := runSimulation(1, settings, getLogWriter(), func(f *injector) {
-		sale.startedAt = f.startBackup().RecoverableFrom.AsTime()
+		sale.startedAt, sale.clusterID = f.startBackup().RecoverableFrom.AsTime(), f.clusterID
 		run(f, sale)
 		f.workload.stopTraffic()
 		f.workload.waitForCalls()
@@ -138,7 +138,10 @@ func TestStoppedBackupMakesNoRequest(t *testing.T) {
 		requestCount := sale.destination.requestCount
 		f.restartAfterPowerLoss()
 		f.RunFor(10 * time.Second)
+		require.Equal(t, requestCount, sale.destination.requestCount)
 		require.False(t, f.getBackupStatus().IsRunning)
+		requestCount = sale.destination.requestCount // The status has read the destination.
+		f.RunFor(time.Minute)
 		require.Equal(t, requestCount, sale.destination.requestCount)
 		f.startBackup()
 	})

@@ -18,6 +18,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/backup/archive"
 	"github.com/jorvik-market/jorvik/internal/backup/continuous"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/orders/order"
 	"github.com/jorvik-market/jorvik/internal/orders/restore"
@@ -32,6 +33,8 @@ type backedUpSale struct {
 	// backup is the last status, and startedAt the time of the first base.
 	backup    *jorvikv1.ContinuousBackup
 	startedAt time.Time
+	// clusterID is that of the cluster that started the backup.
+	clusterID meta.ClusterID
 	// times are those of some commits and snapshots. sourceRows has the source's rows at the last recoverable one.
 	times      []time.Time
 	sourceRows *jorvikv1.BackupResponse
@@ -74,10 +77,9 @@ func runBackedUpSale(t *testing.T, seed uint64) *backedUpSale {
 	settings.backups.ObjectBytes = drawElement(random, 0, 200, 2000)
 	// With the short retention, a fault lets the safe point pass the backup.
 	settings.meta.Retention = drawElement(random, 0, 0, 3*time.Second)
-	var sourceID fmt.Stringer
 	var source *workload
 	_, err := runSimulation(seed, settings, getLogWriter(), func(f *injector) {
-		source, sourceID = f.workload, f.clusterID
+		source, sale.clusterID = f.workload, f.clusterID
 		sale.startedAt = f.startBackup().RecoverableFrom.AsTime()
 		f.repeatWhile(func() bool { return f.isActive }, 2*time.Second, func() {
 			sale.destination.failureRate = drawElement(f.Random(), 0, 0, 0, 0.2, 1)
@@ -90,7 +92,7 @@ func runBackedUpSale(t *testing.T, seed uint64) *backedUpSale {
 		sale.recordEnd(f.workload)
 	})
 	require.NoError(t, err)
-	if !settings.expiresSnapshots() && sourceID == source.cluster.clusterID {
+	if !settings.expiresSnapshots() && sale.clusterID == source.cluster.clusterID {
 		require.Equal(t, sale.startedAt, sale.backup.RecoverableFrom.AsTime(), "the recoverable times have a gap")
 	}
 	return sale
@@ -100,6 +102,9 @@ func (s *backedUpSale) recordEnd(w *workload) {
 	var lastTS keyspace.Timestamp
 	for _, timestamp := range w.timestamps {
 		s.times, lastTS = append(s.times, keyspace.Timestamp(timestamp).Time()), max(lastTS, keyspace.Timestamp(timestamp))
+	}
+	if w.cluster.clusterID != s.clusterID { // An accepted loss has halted the backup.
+		w.cluster.startBackup()
 	}
 	w.cluster.waitForBackup(lastTS.Time())
 	stopped, err := callBackups(w.cluster, continuous.Client.Stop, new(jorvikv1.StopContinuousBackupRequest))

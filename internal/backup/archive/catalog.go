@@ -206,7 +206,11 @@ func (c *Catalog) selectCoveredSnapshot(millisecond time.Time) (snapshotTS keysp
 			continue
 		}
 		firstTS := max(keyspace.NewTimestamp(millisecond), b.startTS)
-		selected, snapshotTS = b, min(max(GetLastOfMillisecond(millisecond, b.endTS.GetBand()), firstTS), b.endTS)
+		band := b.endTS.GetBand()
+		if b.contains(firstTS + 1) { // Later windows must not change the result.
+			band = b.getWindow(firstTS + 1).UntilTS.GetBand()
+		}
+		selected, snapshotTS = b, min(max(GetLastOfMillisecond(millisecond, band), firstTS), b.endTS)
 		if b.contains(firstTS) {
 			if orphan := c.getFirstWritten(b.getWindow(firstTS), firstTS); orphan != b.getWindow(firstTS) {
 				snapshotTS = min(snapshotTS, orphan.UntilTS)

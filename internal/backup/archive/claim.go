@@ -11,11 +11,10 @@ import (
 
 const (
 	// A directory holds claimsPerDirectory positions, because a file system can only list all of one.
-	claimsPerDirectory    = 1024
-	claimDirectoryFormat  = "claims-%010d"
-	claimFormat           = "%020d-%020d-%016x"
-	claimPositionFormat   = "%020d"
-	otherWriterSuggestion = "a copy of this cluster, or this cluster before its disks went back in time"
+	claimsPerDirectory   = 1024
+	claimDirectoryFormat = "claims-%010d"
+	claimFormat          = "%020d-%020d-%016x"
+	claimPositionFormat  = "%020d"
 )
 
 // ErrOtherWriter reports an archive that another history has extended.
@@ -23,7 +22,7 @@ var ErrOtherWriter = errors.New("the destination has later changes of another hi
 
 // Claim is the right to extend an archive to UntilTS. A cluster and its copies have the same IDs, so only the claims
 // tell their histories apart. The writer replicates a claim after it has sealed every shard at UntilTS, and before
-// Acquire. Whichever copy knows a claim thus has the same changes up to its UntilTS.
+// AcquireClaims. Whichever copy knows a claim thus has the same changes up to its UntilTS.
 type Claim struct {
 	// Position counts from 1. With Position 0, the Claim only describes the end of an archive without claims.
 	Position uint64
@@ -75,13 +74,14 @@ func listClaimDirectories(ctx context.Context, store objectstore.Store, first Cl
 	return directories, err
 }
 
-func newOtherWriterError(untilTS keyspace.Timestamp) error {
-	return fmt.Errorf("%w, until %s or later: that of %s", ErrOtherWriter, FormatTime(untilTS), otherWriterSuggestion)
+// NewOtherWriterError returns ErrOtherWriter for a history that has reached untilTS.
+func NewOtherWriterError(untilTS keyspace.Timestamp) error {
+	return fmt.Errorf("%w, until %s or later, from a copy of this cluster or from newer disks than it runs on", ErrOtherWriter, FormatTime(untilTS))
 }
 
-// Acquire writes the claim, and fails with ErrOtherWriter unless it is the only one for its position. Of two writers,
+// acquire writes the claim, and fails with ErrOtherWriter unless it is the only one for its position. Of two writers,
 // the second to list sees the first one's claim, however late either write takes effect. It is safe to repeat.
-func (c Claim) Acquire(ctx context.Context, store objectstore.Store) error {
+func (c Claim) acquire(ctx context.Context, store objectstore.Store) error {
 	if err := store.Put(ctx, c.getName(), []byte("\n")); err != nil {
 		return err
 	}
@@ -91,17 +91,31 @@ func (c Claim) Acquire(ctx context.Context, store objectstore.Store) error {
 	}
 	for _, listed := range claims {
 		if listed.Position == c.Position && listed.getName() != c.getName() {
-			return newOtherWriterError(listed.UntilTS)
+			return NewOtherWriterError(listed.UntilTS)
 		}
 	}
 	if len(claims) == 0 || claims[0].Position != c.Position {
 		return fmt.Errorf("the listing lacks %s, which has just been written; the storage must list each object at once", c.getName())
 	}
+	return nil
+}
+
+// AcquireClaims must succeed for all of a writer's claims up to a manifest's, before that is written.
+// It fails with ErrOtherWriter if another writer has, or may have, one of their positions.
+func AcquireClaims(ctx context.Context, store objectstore.Store, claims []Claim) error {
+	if len(claims) == 0 {
+		return nil
+	}
+	for _, claim := range claims {
+		if err := claim.acquire(ctx, store); err != nil {
+			return err
+		}
+	}
 	// A prune deletes the other writer's claim only behind a later base.
 	bases, err := ListBases(ctx, store)
 	for _, baseTS := range bases {
-		if baseTS > c.PreviousTS && baseTS != c.UntilTS {
-			return newOtherWriterError(baseTS)
+		if last := claims[len(claims)-1]; baseTS > last.PreviousTS && baseTS != last.UntilTS {
+			return NewOtherWriterError(baseTS)
 		}
 	}
 	return err
@@ -111,7 +125,7 @@ func (c Claim) Acquire(ctx context.Context, store objectstore.Store) error {
 // It returns last, or the position before the first one that another writer has.
 func SettleClaims(ctx context.Context, store objectstore.Store, last Claim, open []Claim) (Claim, error) {
 	for _, claim := range open {
-		if err := claim.Acquire(ctx, store); errors.Is(err, ErrOtherWriter) {
+		if err := claim.acquire(ctx, store); errors.Is(err, ErrOtherWriter) {
 			return Claim{Position: claim.Position - 1, UntilTS: last.UntilTS}, nil
 		} else if err != nil {
 			return last, err
@@ -158,7 +172,7 @@ func ReadEnd(ctx context.Context, store objectstore.Store, last Claim) (Claim, e
 func CheckEnd(ctx context.Context, store objectstore.Store, last Claim) error {
 	end, err := ReadEnd(ctx, store, last)
 	if err == nil && end != last {
-		return newOtherWriterError(end.UntilTS)
+		return NewOtherWriterError(end.UntilTS)
 	}
 	return err
 }

@@ -239,6 +239,9 @@ func (l *modelLeader) run(isRestart bool) (err error) {
 
 func (l *modelLeader) writeRound() error {
 	m := l.model
+	if !m.isRelease && m.random.IntN(20) == 0 { // An outage has lasted too long.
+		l.fromTS, l.endTS, l.pendingTS, l.newBaseTS = 0, 0, 0, 0
+	}
 	if l.newBaseTS != 0 && m.random.IntN(2) == 0 {
 		if err := l.writeWindow(Window{UntilTS: l.newBaseTS}); err != nil {
 			return err
@@ -295,11 +298,12 @@ func (l *modelLeader) writeWindow(window Window) error {
 	if m.objects[object.Name], err = (&Buffer{Records: records}).Encode(&object, nil); err != nil {
 		return err
 	}
-	for ; len(l.openClaims) > 0 && !m.skipsAcquire; l.openClaims = l.openClaims[1:] {
-		if err := l.openClaims[0].Acquire(ctx, l); err != nil {
+	if !m.skipsAcquire {
+		if err := AcquireClaims(ctx, l, l.openClaims); err != nil {
 			return err
 		}
 	}
+	l.openClaims = nil
 	awaitsBase := !m.isRelease && !window.IsBase() && l.fromTS == 0
 	return WriteManifest(ctx, l, &Manifest{ID: modelID, Window: window, AwaitsBase: awaitsBase, Objects: []Object{object}})
 }
@@ -335,7 +339,9 @@ func hasSameRows(a, b []modelCommit) bool {
 // those of every cluster that calls the time recoverable, and those of every earlier restore.
 func (m *model) checkTime(until time.Time) {
 	snapshotTS, rows, err := m.restore(until)
-	hasRows := func(c *modelCluster) bool { return hasSameRows(rows, selectCommits(c.commits, Window{UntilTS: snapshotTS})) }
+	hasRows := func(c *modelCluster) bool {
+		return hasSameRows(rows, selectCommits(c.commits, Window{UntilTS: snapshotTS}))
+	}
 	if m.restoreCount++; err == nil && !slices.ContainsFunc(m.clusters, hasRows) {
 		m.failf("the restore of %v mixes histories: %v", until, rows)
 	}

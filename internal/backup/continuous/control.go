@@ -5,42 +5,41 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/backup/archive"
 	"github.com/jorvik-market/jorvik/internal/backup/objectstore"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 )
 
-// controlTimeout bounds a start and a stop. It is below the timeout of the gateway's call.
-const controlTimeout = 6 * time.Second
+const (
+	// controlTimeout bounds a start and a stop. It is below the timeout of the gateway's call.
+	controlTimeout = 6 * time.Second
+	// If another history has written within recentWriteAge, a start watches the destination for a round and watchMargin.
+	recentWriteAge = time.Minute
+	watchMargin    = 500 * time.Millisecond
+	// maxKnownArchiveCount bounds the archives that the record remembers.
+	maxKnownArchiveCount = 64
 
-type statusCallback = func(*jorvikv1.ContinuousBackup, error)
+	restartAdvice = "run `jorvik backup stop` and then `jorvik backup start`"
+)
 
-func (c *coordinator) getStatus() *jorvikv1.ContinuousBackup {
-	record := &c.record
-	backup := &jorvikv1.ContinuousBackup{Url: record.URL, Recipient: record.Recipient, IsRunning: record.IsRunning}
-	if record.RecoverableUntilTS != 0 {
-		backup.RecoverableFrom = timestamppb.New(record.RecoverableFromTS.Time())
-		backup.RecoverableUntil = timestamppb.New(record.RecoverableUntilTS.Time())
-	}
-	if c.rounds != nil {
-		backup.LagMs, backup.Error = c.getLag().Milliseconds(), c.rounds.getError()
-		backup.IsWritingBase = record.Chain.BaseTS == 0 || record.Chain.PendingBaseTS != 0
-	}
-	return backup
+// knownArchive is one that this cluster has written to, or tried to create.
+type knownArchive struct {
+	ID archive.ID
+	// PendingURL is set until the header has been seen there. Its write may take effect at any time, so each attempt writes the same one.
+	PendingURL string `json:",omitzero"`
 }
 
-func (c *coordinator) getLag() time.Duration {
-	since := c.record.StartedAt
-	if c.record.RecoverableUntilTS != 0 {
-		since = c.record.RecoverableUntilTS.Time()
-	}
-	return max(c.service.Runtime.WallTime().Sub(since), 0)
+// addKnownArchive makes added the newest entry.
+func (r *record) addKnownArchive(added knownArchive) {
+	known := append(slices.DeleteFunc(r.KnownArchives, func(each knownArchive) bool { return each.ID == added.ID }), added)
+	r.KnownArchives = known[max(len(known)-maxKnownArchiveCount, 0):]
 }
 
 // beginControl returns a scope that ends with the first call of finish, or else with onTimeout.
@@ -61,12 +60,17 @@ func (c *coordinator) respondWhenSaved(done statusCallback) {
 	c.saveRecord(c.scope, func() { done(c.getStatus(), nil) })
 }
 
+// startCall is one attempt to start the backup.
+type startCall struct {
+	scope
+	coordinator *coordinator
+	target      destination
+	finish      func(error)
+}
+
 func (c *coordinator) startBackup(request *jorvikv1.StartContinuousBackupRequest, done statusCallback) {
-	if c.record.IsRunning && request.Url == c.record.URL && request.Recipient == c.record.Recipient {
-		c.respondWhenSaved(done)
-		return
-	}
-	if c.record.IsRunning {
+	isWriting := c.rounds != nil && !c.rounds.isHalted()
+	if isWriting && (request.Url != c.record.URL || request.Recipient != c.record.Recipient) {
 		done(nil, status.Errorf(codes.FailedPrecondition,
 			"a backup to %s is running, with the recipient %q; stop it first", c.record.URL, c.record.Recipient))
 		return
@@ -74,66 +78,172 @@ func (c *coordinator) startBackup(request *jorvikv1.StartContinuousBackupRequest
 	within, finish := c.beginControl(func() {
 		done(nil, status.Errorf(codes.FailedPrecondition, "%s did not answer within %v", request.Url, controlTimeout))
 	})
-	runtime, formerID := c.service.Runtime, c.record.BackupID
-	header := archive.Header{
-		ID:        archive.ID(fmt.Sprintf("%016x%016x", runtime.Uint64(), runtime.Uint64())),
-		ClusterID: c.service.Metadata.GetClusterID().String(),
-	}
-	c.service.useStore(within, request.Url, func(ctx context.Context, store objectstore.Store) error {
-		return claimArchive(ctx, store, &header, formerID)
-	}, func(err error) {
+	s := &startCall{within, c, destination{URL: request.Url, Recipient: request.Recipient}, func(err error) {
 		if finish(); err != nil {
 			done(nil, status.Error(codes.FailedPrecondition, getErrorMessage(err)))
 			return
 		}
-		c.record = record{
-			destination: destination{request.Url, header.ID, request.Recipient}, IsRunning: true, StartedAt: runtime.WallTime(),
-			AnsweredRequestIDs: c.record.AnsweredRequestIDs,
-		}
-		c.service.Logger.Info("continuous backup started", "url", request.Url)
-		c.rounds = startRounds(c)
 		c.respondWhenSaved(done)
-	})
-}
-
-// claimArchive creates the archive of header, or replaces header with that of this cluster's earlier one.
-// An accepted loss changes the cluster's ID, so it also accepts formerID.
-func claimArchive(ctx context.Context, store objectstore.Store, header *archive.Header, formerID archive.ID) error {
-	switch existing, err := archive.ReadHeader(ctx, store); {
-	case errors.Is(err, objectstore.ErrNotFound):
-		return archive.Create(ctx, store, header.ID, header.ClusterID)
-	case err != nil:
-		return err
-	case existing.ClusterID != header.ClusterID && existing.ID != formerID:
-		return fmt.Errorf("it holds the backup of cluster %s, and this is %s; name another URL", existing.ClusterID, header.ClusterID)
-	default:
-		*header = existing
-		return nil
+	}}
+	if isWriting {
+		s.verifyRunningBackup()
+	} else {
+		s.openArchive()
 	}
 }
 
-// stopBackup first waits for the present to become recoverable. If that times out, it stops and sets Error.
+// useStore calls next after work has succeeded, and otherwise ends the call.
+func (s *startCall) useStore(work func(context.Context, objectstore.Store) error, next func()) {
+	s.coordinator.service.useStore(s.scope, s.target.URL, work, func(err error) {
+		if err != nil {
+			s.finish(err)
+			return
+		}
+		next()
+	})
+}
+
+// verifyRunningBackup creates no archive in place of a missing one, because a directory that is not mounted looks the same.
+func (s *startCall) verifyRunningBackup() {
+	r := s.coordinator.rounds
+	r.runCheck(s.scope, func(err error) {
+		switch {
+		case getErrorCode(err) == codes.DataLoss:
+			s.finish(fmt.Errorf("the running backup cannot write: %s; if the destination has been emptied or replaced, %s", getErrorMessage(err), restartAdvice))
+		case err != nil:
+			s.finish(fmt.Errorf("the running backup cannot write: %s", getErrorMessage(err)))
+		case r.isHalted():
+			s.openArchive()
+		default:
+			s.finish(nil)
+		}
+	})
+}
+
+// openArchive accepts this cluster's earlier archive, or creates one. An accepted loss changes the cluster's ID, but not what its record knows.
+func (s *startCall) openArchive() {
+	record, clusterID := &s.coordinator.record, s.coordinator.service.Metadata.GetClusterID().String()
+	var header archive.Header
+	s.useStore(func(ctx context.Context, store objectstore.Store) (err error) {
+		if header, err = archive.ReadHeader(ctx, store); errors.Is(err, objectstore.ErrNotFound) {
+			return archive.CheckEmpty(ctx, store)
+		}
+		return err
+	}, func() {
+		isKnown := header.ID == record.BackupID || slices.ContainsFunc(record.KnownArchives, func(known knownArchive) bool { return known.ID == header.ID })
+		switch s.target.BackupID = header.ID; {
+		case header.ID == "":
+			s.createArchive(clusterID)
+		case header.ClusterID == clusterID || isKnown:
+			getTimestamp(s.coordinator.service, s.scope, s.findEnd)
+		default:
+			s.finish(fmt.Errorf("%s: it holds the backup of cluster %s, and this is %s; name another URL", s.target.URL, header.ClusterID, clusterID))
+		}
+	})
+}
+
+// createArchive replicates the ID before it writes the header.
+func (s *startCall) createArchive(clusterID string) {
+	c, runtime := s.coordinator, s.coordinator.service.Runtime
+	created := knownArchive{archive.ID(fmt.Sprintf("%016x%016x", runtime.Uint64(), runtime.Uint64())), s.target.URL}
+	if index := slices.IndexFunc(c.record.KnownArchives, func(known knownArchive) bool { return known.PendingURL == s.target.URL }); index >= 0 {
+		created = c.record.KnownArchives[index]
+	}
+	s.target.BackupID = created.ID
+	c.record.addKnownArchive(created)
+	c.saveRecord(s.scope, func() {
+		s.useStore(func(ctx context.Context, store objectstore.Store) error {
+			return archive.Create(ctx, store, created.ID, clusterID)
+		},
+			func() { s.startChain(archive.Claim{}) })
+	})
+}
+
+// findEnd starts the chain after everything in the archive, unless another history is still writing to it.
+func (s *startCall) findEnd(presentTS keyspace.Timestamp, err error) {
+	if err != nil {
+		s.finish(err)
+		return
+	}
+	var known lineage
+	if record := &s.coordinator.record; record.BackupID == s.target.BackupID {
+		known = record.Lineage
+		known.OpenClaims = slices.Clone(known.OpenClaims)
+	}
+	recentTS := keyspace.NewTimestamp(presentTS.Time().Add(-recentWriteAge))
+	var last, end archive.Claim
+	s.useStore(func(ctx context.Context, store objectstore.Store) (err error) {
+		if last, err = archive.SettleClaims(ctx, store, known.LastClaim, known.OpenClaims); err == nil {
+			last.UntilTS = max(last.UntilTS, recentTS)
+			end, err = archive.ReadEnd(ctx, store, last)
+		}
+		return err
+	}, func() {
+		switch {
+		case end.UntilTS.Time().After(presentTS.Time().Add(controlTimeout)):
+			s.finish(fmt.Errorf("%s: it has changes until %s, which is ahead of this cluster's clock; name another URL",
+				s.target.URL, archive.FormatTime(end.UntilTS)))
+		case end == last || end.UntilTS == recentTS:
+			s.startChain(end)
+		default:
+			s.after(s.coordinator.service.RoundInterval+watchMargin, func() { s.startIfUnchanged(end) })
+		}
+	})
+}
+
+func (s *startCall) startIfUnchanged(end archive.Claim) {
+	s.useStore(func(ctx context.Context, store objectstore.Store) error {
+		err := archive.CheckEnd(ctx, store, end)
+		if errors.Is(err, archive.ErrOtherWriter) {
+			return errors.New("a cluster with the same origin as this one is still writing to it; stop that backup first, or name another URL")
+		}
+		return err
+	}, func() { s.startChain(end) })
+}
+
+func (s *startCall) startChain(end archive.Claim) {
+	c := s.coordinator
+	if c.rounds != nil {
+		c.rounds.cancel()
+	}
+	if c.record.BackupID != "" {
+		c.record.addKnownArchive(knownArchive{ID: c.record.BackupID})
+	}
+	c.record.addKnownArchive(knownArchive{ID: s.target.BackupID})
+	c.record = record{
+		destination: s.target, IsRunning: true, StartedAt: c.service.Runtime.WallTime(),
+		Lineage:       lineage{ClusterID: c.service.Metadata.GetClusterID(), LastClaim: end},
+		KnownArchives: c.record.KnownArchives, AnsweredRequestIDs: c.record.AnsweredRequestIDs,
+	}
+	c.service.Logger.Info("continuous backup started", "url", s.target.URL)
+	c.rounds = startRounds(c)
+	s.finish(nil)
+}
+
+// stopBackup first waits for the present to become recoverable. Otherwise it still stops, and the status keeps the failure until the next start.
 func (c *coordinator) stopBackup(done statusCallback) {
 	if c.rounds == nil {
-		c.respondWhenSaved(done)
+		c.saveRecord(c.scope, func() {
+			failure := c.record.StopFailure
+			c.reportStatus(func(backup *jorvikv1.ContinuousBackup, err error) {
+				backup.Error = failure // The destination of an old backup may be gone for good.
+				done(backup, err)
+			})
+		})
 		return
 	}
 	stop := func(failure string) {
 		c.rounds.cancel()
-		c.rounds, c.record.IsRunning, c.record.Chain = nil, false, chain{}
+		c.rounds, c.record.IsRunning, c.record.Chain, c.record.StopFailure = nil, false, chain{}, failure
 		lagGauge.Set(0)
 		c.service.Logger.Info("continuous backup stopped", "url", c.record.URL)
-		c.saveRecord(c.scope, func() {
-			backup := c.getStatus()
-			backup.Error = failure
-			done(backup, nil)
-		})
+		c.respondWhenSaved(done)
 	}
 	within, finish := c.beginControl(func() {
 		stop(cmp.Or(c.rounds.getError(), fmt.Sprintf("the servers did not finish within %v", controlTimeout)))
 	})
 	c.rounds.awaitPresent(within, func() {
 		finish()
-		stop("")
+		stop(c.record.Lineage.HaltCause)
 	})
 }

@@ -22,6 +22,11 @@ type record struct {
 	// Every timestamp from RecoverableFromTS to RecoverableUntilTS can be restored. They may be an earlier chain's.
 	RecoverableFromTS, RecoverableUntilTS keyspace.Timestamp
 	Chain                                 chain
+	Lineage                               lineage
+	// StopFailure says why the backup has stopped without the latest changes, or is empty.
+	StopFailure string `json:",omitzero"`
+	// KnownArchives are the last ones, oldest first.
+	KnownArchives []knownArchive `json:",omitzero"`
 	// AnsweredRequestIDs are those of the last starts and stops that have succeeded, oldest first.
 	AnsweredRequestIDs []uint64 `json:",omitzero"`
 }
@@ -38,6 +43,8 @@ type coordinator struct {
 	service *Service
 	record  record
 	save    func(record json.RawMessage, done func())
+	// savedAt is the time of the last call of save.
+	savedAt time.Duration
 
 	// isControlling is set during a start or a stop.
 	isControlling bool
@@ -58,7 +65,7 @@ func startCoordinator(service *Service, encoded json.RawMessage, save func(json.
 			panic(fmt.Sprintf("continuous: the replicated record %q: %v", encoded, err))
 		}
 	}
-	if c.record.IsRunning {
+	if c.record.upgradeLineage(service.Metadata.GetClusterID()); c.record.IsRunning {
 		c.rounds = startRounds(c)
 	}
 	return c
@@ -69,7 +76,7 @@ func (c *coordinator) handleCall(request call, respond func(json.RawMessage)) {
 	case request.Restore != nil:
 		c.pollRestore(request.Restore, newResponder[jorvikv1.RestoreContinuousBackupResponse](respond))
 	case request.Start == nil && !request.IsStop:
-		done(c.getStatus(), nil)
+		c.reportStatus(done)
 	case c.isControlling: // The caller repeats its request.
 	case c.isAnswered(request):
 		c.respondWhenSaved(done)
@@ -81,6 +88,7 @@ func (c *coordinator) handleCall(request call, respond func(json.RawMessage)) {
 }
 
 func (c *coordinator) saveRecord(within scope, done func()) {
+	c.savedAt = c.service.Runtime.Now()
 	c.save(encodeJSON(c.record), func() { within.post(done) })
 }
 

@@ -19,7 +19,9 @@ const (
 )
 
 // minTimeouts keep the lag within 10 s when one server's requests block. A base does not add to it.
-var minTimeouts = [kindCount]time.Duration{kindChanges: 2 * time.Second, kindManifest: 2 * time.Second, kindBase: 10 * time.Second}
+var minTimeouts = [kindCount]time.Duration{
+	kindChanges: 2 * time.Second, kindManifest: 2 * time.Second, kindBase: 10 * time.Second, kindAudit: maxTimeout,
+}
 
 // dispatcher has what a coordinator has learned from earlier tasks, also those of other windows.
 type dispatcher struct {

@@ -6,8 +6,13 @@
 //
 //	client.go        the gateway's side of the API's calls
 //	coordinator.go   one leadership, and the record that it replicates
-//	control.go       start, status and stop
+//	control.go       start and stop
+//	status.go        the status, and its check of a backup that writes nothing
 //	rounds.go        the chain of windows, and when a base is due
+//	lineage.go       the claims that keep another history out of the archive, and the halt
+//	job_health.go    the progress of a round or a base, and why it stands still
+//	check_task.go    what the destination holds, before each round and in an audit
+//	window_progress.go  the saved part of a window, from which the next leadership resumes
 //	window_job.go    one window: seal each range, capture it, write the manifest
 //	restore_job.go   one restore: plan, claim, dispatch, open
 //	tasks.go         the tasks' messages, queues and polls

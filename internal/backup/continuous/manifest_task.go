@@ -18,19 +18,23 @@ const (
 	objectCheckTimeout = 5 * time.Millisecond
 )
 
-// runManifestTask prefers the coordinator's own server. Another metadata voter takes over while that lacks the destination.
+// runManifestTask runs the write of a manifest, or a check. It prefers the coordinator's own server. Another metadata voter takes over while that lacks the destination.
 func (c *coordinator) runManifestTask(within scope, sent task, done func(*taskResult, error)) {
-	sent.Destination, sent.Timeout = c.record.destination, time.Duration(len(sent.Manifest.Objects))*objectCheckTimeout
+	objectCount := 0
+	if sent.Manifest != nil {
+		objectCount = len(sent.Manifest.Objects)
+	}
+	sent.Destination, sent.Timeout = c.record.destination, time.Duration(objectCount)*objectCheckTimeout
 	c.getLayout(within, func(layout *meta.Status) {
 		candidates := []keyspace.Address{c.service.Address}
-		if len(sent.Manifest.Objects) <= maxSentObjectCount {
+		if objectCount <= maxSentObjectCount {
 			candidates = listReplicas(layout, layout.Meta)
 		}
 		c.service.dispatchTask(within, candidates, sent, func(_ keyspace.Address, result *taskResult, err error) { done(result, err) })
 	})
 }
 
-// startManifestTask writes the manifest only into a directory that has the header, and every object.
+// startManifestTask writes the manifest only into a directory that has the header and every object, and where it acquires the claims.
 func startManifestTask(s *Service, t *hostedTask, store objectstore.Store, done func(*taskResult, error)) {
 	result := new(taskResult)
 	s.runTimedRequest(t, t.Timeout, func(ctx context.Context) (err error) {
@@ -39,6 +43,9 @@ func startManifestTask(s *Service, t *hostedTask, store objectstore.Store, done 
 		}
 		if result.MissingNames, err = listMissingObjects(ctx, store, t.Manifest.Objects); err != nil || len(result.MissingNames) > 0 {
 			return err
+		}
+		if err := archive.AcquireClaims(ctx, store, t.Claims); err != nil {
+			return result.takeConflict(err)
 		}
 		return archive.WriteManifest(ctx, store, t.Manifest)
 	}, func(err error) { done(result, err) })

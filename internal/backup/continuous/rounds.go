@@ -2,13 +2,12 @@ package continuous
 
 import (
 	"cmp"
-	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/backup/archive"
-	"github.com/jorvik-market/jorvik/internal/backup/objectstore"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/loop"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
@@ -20,6 +19,8 @@ const (
 	settleDelay = time.Second
 	// holdInterval is the period of the hold on the safe point, and of the lag's metric.
 	holdInterval = time.Second
+	// stallSaveInterval is the longest time for which a running backup does not save its record.
+	stallSaveInterval = 4 * time.Second
 	// A base is due once the changes cost a restore as much as the last base, and at least minChangeCost.
 	// An object costs its size, or minObjectCost.
 	minChangeCost = 16 << 30
@@ -28,13 +29,17 @@ const (
 
 // chain is a sequence of adjacent windows that starts with a base.
 type chain struct {
+	// ClusterID is set only in a record of release c7968569.
 	ClusterID meta.ClusterID `json:",omitzero"`
 	// The windows cover the timestamps from StartTS to EndTS, which are zero until the first is chosen.
 	StartTS, EndTS keyspace.Timestamp `json:",omitzero"`
+	// PendingEndTS ends the window that is being written, or is zero. The next leadership writes the same one, so the windows never fork.
+	PendingEndTS keyspace.Timestamp `json:",omitzero"`
 	// BaseTS is that of the last complete base, and PendingBaseTS that of the one being written. Either may be zero.
 	BaseTS, PendingBaseTS keyspace.Timestamp `json:",omitzero"`
 	// ChangeCost is that of the windows after both.
-	BaseCost, ChangeCost int64 `json:",omitzero"`
+	BaseCost, ChangeCost int64         `json:",omitzero"`
+	Round, Base          savedProgress `json:",omitzero"`
 }
 
 func computeCost(objects []archive.Object) (cost int64) {
@@ -58,37 +63,38 @@ type rounds struct {
 	isHurried   bool
 	onSaved     func()
 	round, base jobHealth
-}
-
-// jobHealth describes the unfinished round, or the pending base.
-type jobHealth struct {
-	// lastError is empty unless a step has failed.
-	lastError  string
-	progressAt time.Duration
+	// extendedAt is when the last window was finished, and checkFailureCount counts the failed rounds since.
+	extendedAt        time.Duration
+	checkFailureCount int
+	// isEndVerified is set once this leadership has found nothing of another history in the archive.
+	isEndVerified bool
 }
 
 func startRounds(c *coordinator) *rounds {
 	r := &rounds{scope: c.derive(), coordinator: c, service: c.service, record: &c.record}
-	r.work, r.round.progressAt = r.derive(), r.service.Runtime.Now()
-	if chain := &r.record.Chain; chain.StartTS != 0 && chain.ClusterID != r.service.Metadata.GetClusterID() {
-		r.restartChain("an accepted loss has changed the cluster's history")
-	} else {
-		r.startBase()
-		r.startRound()
+	r.work = r.derive()
+	switch known := &r.record.Lineage; {
+	case r.isHalted():
+	case known.ClusterID != r.service.Metadata.GetClusterID():
+		r.halt(fmt.Sprintf("it was started by cluster %s, whose ID `declare-lost --accept-loss` has changed since", known.ClusterID))
+	default:
+		r.startWork()
 	}
 	r.holdHistory()
 	return r
 }
 
-func (r *rounds) getError() string { return cmp.Or(r.round.lastError, r.base.lastError) }
-
-// recordFailure logs only the first failure of a round or a base.
-func (r *rounds) recordFailure(health *jobHealth, err error) {
-	failureCount.Inc()
-	if health.lastError == "" {
-		r.service.Logger.Warn("a step of the continuous backup failed, and is retried", "error", getErrorMessage(err))
+// startWork continues from the record.
+func (r *rounds) startWork() {
+	chain, now := &r.record.Chain, r.service.Runtime.Now()
+	r.round, r.base = newJobHealth(&chain.Round, now), newJobHealth(&chain.Base, now)
+	r.extendedAt = r.round.savedAt
+	r.startRound()
+	if r.record.Lineage.LastClaim.Position == 0 { // Release c7968569 may have forked the archive.
+		r.auditChain()
+	} else {
+		r.work.after(minAuditPause, r.auditChain)
 	}
-	health.lastError = getErrorMessage(err)
 }
 
 // holdHistory keeps the safe point below what the backup has yet to write.
@@ -100,6 +106,7 @@ func (r *rounds) holdHistory() {
 	case r.isStalled(&r.round) || chain.PendingBaseTS != 0 && r.isStalled(&r.base):
 		r.restartChain("it has made no progress for " + r.service.MaxOutage.String())
 	default:
+		r.saveStalls()
 		heldTS := cmp.Or(chain.PendingBaseTS, chain.EndTS)
 		r.service.Metadata.HoldSnapshot(heldTS, r.work.bindError(func(err error) {
 			if errors.Is(err, meta.ErrSnapshotExpired) && heldTS == cmp.Or(chain.PendingBaseTS, chain.EndTS) {
@@ -113,86 +120,153 @@ func (r *rounds) isStalled(health *jobHealth) bool {
 	return r.service.Runtime.Now()-health.progressAt > r.service.MaxOutage
 }
 
+// saveStalls lets the next leadership go on counting towards MaxOutage.
+func (r *rounds) saveStalls() {
+	chain, now := &r.record.Chain, r.service.Runtime.Now()
+	if chain.Round.Stall = now - r.round.savedAt; chain.PendingBaseTS != 0 {
+		chain.Base.Stall = now - r.base.savedAt
+	}
+	if now-r.coordinator.savedAt >= stallSaveInterval {
+		r.coordinator.saveRecord(r.work, func() {})
+	}
+}
+
 // restartChain leaves a gap in the recoverable times.
 func (r *rounds) restartChain(cause string) {
 	r.service.Logger.Warn("the continuous backup needs a new base, because " + cause)
 	r.work.cancel()
 	r.work, r.nextRound, r.record.Chain, r.base.lastError = r.derive(), nil, chain{}, ""
-	r.coordinator.saveRecord(r.work, r.startRound)
+	r.coordinator.saveRecord(r.work, func() {
+		r.startRound()
+		r.auditChain()
+	})
 }
 
-func (r *rounds) getTimestamp(within scope, done func(keyspace.Timestamp, error)) {
+// requireBase gives up the recoverable times, but not the chain. Its next window makes a base due.
+func (r *rounds) requireBase(cause string) {
+	r.service.Logger.Warn("the continuous backup needs a new base, because " + cause)
+	failureCount.Inc()
+	r.record.RecoverableFromTS, r.record.RecoverableUntilTS, r.record.Chain.BaseTS = 0, 0, 0
+}
+
+func getTimestamp(s *Service, within scope, done func(keyspace.Timestamp, error)) {
 	respond := bindResult(within, done)
-	r.service.Coordinator.Read(0, nil, func(result txn.ReadResult) { respond(result.SnapshotTS, result.Err) })
+	s.Coordinator.Read(0, nil, func(result txn.ReadResult) { respond(result.SnapshotTS, result.Err) })
 }
 
 // startRound takes its timestamp only once the destination answers, so one window covers a whole outage.
 func (r *rounds) startRound() {
 	r.nextRound = nil
-	startedAt, target := r.service.Runtime.Now(), r.record.destination
+	startedAt, isResumed := r.service.Runtime.Now(), r.record.Chain.PendingEndTS != 0
 	finish := func(err error) {
 		delay := r.service.RoundInterval - (r.service.Runtime.Now() - startedAt)
-		if err != nil {
+		if err != nil { // The next attempt asks another server.
 			r.recordFailure(&r.round, err)
-		} else if r.round.lastError = ""; r.isHurried {
+			delay = min(delay, getRetryDelay(r.checkFailureCount))
+			r.checkFailureCount++
+		} else if r.round.lastError, r.checkFailureCount = "", 0; r.isHurried || isResumed {
 			delay = 0
 		}
 		r.nextRound = r.work.after(max(delay, 0), r.startRound)
 	}
-	var bases []keyspace.Timestamp
-	knownBaseTS := r.record.Chain.BaseTS
-	r.service.useStore(r.work, target.URL, func(ctx context.Context, store objectstore.Store) (err error) {
-		if err = archive.CheckID(ctx, store, target.BackupID); err == nil {
-			bases, err = archive.ListBases(ctx, store)
-		}
-		return err
-	}, func(err error) {
-		if err != nil {
+	r.round.setWait("the destination")
+	r.runCheck(r.work, func(err error) {
+		switch {
+		case err != nil:
 			finish(err)
-		} else if knownBaseTS == 0 || r.observeBases(bases) {
+		case !r.isHalted():
+			if !r.isEndVerified {
+				r.isEndVerified = true
+				r.startBase()
+			}
 			r.extendChain(finish)
 		}
 	})
 }
 
-// observeBases follows a prune, and reports whether the chain still has a base.
-func (r *rounds) observeBases(bases []keyspace.Timestamp) (hasBase bool) {
-	index, _ := slices.BinarySearch(bases, r.record.Chain.StartTS)
-	if hasBase = index < len(bases); hasBase {
-		r.record.RecoverableFromTS = bases[index]
-	} else {
-		r.record.RecoverableFromTS, r.record.RecoverableUntilTS = 0, 0
-		r.restartChain("its bases have been deleted")
+// runCheck follows a prune, and halts the backup if another history has written. Until the first
+// success it looks at the whole end of the archive, so that old disks and copies write nothing.
+func (r *rounds) runCheck(within scope, done func(error)) {
+	sent, baseTS := new(check), r.record.Chain.BaseTS
+	if !r.isEndVerified {
+		sent.LastClaim = new(r.record.Lineage.LastClaim)
 	}
-	return hasBase
+	r.coordinator.runManifestTask(within, task{Check: sent}, func(result *taskResult, err error) {
+		lastTS := r.record.Lineage.LastClaim.UntilTS
+		switch {
+		case err != nil || r.isHalted() || sent.LastClaim != nil && r.isEndVerified: // The last may have seen this leadership's own writes.
+		case result.Conflict != "":
+			r.halt(result.Conflict)
+		case len(result.Bases) > 0 && slices.Max(result.Bases) > lastTS:
+			r.halt(archive.NewOtherWriterError(slices.Max(result.Bases)).Error())
+		case r.record.RecoverableUntilTS != 0 && baseTS == r.record.Chain.BaseTS:
+			r.observeBases(result.Bases)
+		}
+		done(err)
+	})
 }
 
-func (r *rounds) extendChain(done func(error)) {
-	r.getTimestamp(r.work, func(untilTS keyspace.Timestamp, err error) {
+// observeBases follows a prune.
+func (r *rounds) observeBases(bases []keyspace.Timestamp) {
+	if r.record.RecoverableFromTS = r.record.findRemainingBase(bases); r.record.RecoverableFromTS == 0 {
+		r.requireBase("its bases have been deleted")
+	}
+}
+
+// selectEnd returns a timestamp that is settleDelay old. Once the oracle has left its millisecond, it is the last of that
+// one. A restore of the latest time would otherwise lack commits that a later restore of the same time has.
+func (r *rounds) selectEnd(done func(keyspace.Timestamp, error)) {
+	r.round.setWait("a timestamp")
+	getTimestamp(r.service, r.work, func(untilTS keyspace.Timestamp, err error) {
+		if lastTS := r.record.Lineage.LastClaim.UntilTS; err == nil && untilTS <= lastTS {
+			err = fmt.Errorf("the destination has changes until %s, which is ahead of this cluster's clock", archive.FormatTime(lastTS))
+		}
 		if err != nil {
-			done(err)
+			done(0, err)
 			return
 		}
 		r.work.after(settleDelay, func() {
-			current := &r.record.Chain
-			if current.StartTS == 0 {
-				*current = chain{ClusterID: r.service.Metadata.GetClusterID(), StartTS: untilTS}
-				r.round.progressAt = r.service.Runtime.Now()
-				r.finishWindow(untilTS, done)
-				return
-			}
-			r.runWindowJob(archive.Window{AfterTS: current.EndTS, UntilTS: untilTS}, &r.round, func(objects []archive.Object) {
-				current.ChangeCost += computeCost(objects)
-				r.finishWindow(untilTS, done)
+			getTimestamp(r.service, r.work, func(presentTS keyspace.Timestamp, err error) {
+				if lastTS := archive.GetLastOfMillisecond(untilTS.Time(), untilTS.GetBand()); err == nil && lastTS < presentTS {
+					untilTS = max(untilTS, lastTS)
+				}
+				done(untilTS, nil)
 			})
 		})
 	})
 }
 
+func (r *rounds) extendChain(done func(error)) {
+	current := &r.record.Chain
+	if untilTS := current.PendingEndTS; untilTS != 0 {
+		r.runWindowJob(archive.Window{AfterTS: current.EndTS, UntilTS: untilTS}, &r.round, func(objects []archive.Object) {
+			current.ChangeCost += computeCost(objects)
+			r.finishWindow(untilTS, done)
+		})
+		return
+	}
+	r.selectEnd(func(untilTS keyspace.Timestamp, err error) {
+		switch {
+		case err != nil:
+			done(err)
+		case current.StartTS == 0:
+			current.StartTS = untilTS
+			r.finishWindow(untilTS, done)
+		default:
+			current.PendingEndTS = untilTS
+			r.extendChain(done)
+		}
+	})
+}
+
 func (r *rounds) finishWindow(untilTS keyspace.Timestamp, done func(error)) {
 	chain := &r.record.Chain
-	if chain.EndTS = untilTS; chain.PendingBaseTS == 0 && r.isBaseDue() {
+	r.extendedAt = r.service.Runtime.Now()
+	r.round.recordSavedProgress(nil, r.extendedAt)
+	r.round.setWait("the metadata group")
+	if chain.EndTS, chain.PendingEndTS = untilTS, 0; chain.PendingBaseTS == 0 && r.isBaseDue() {
 		chain.PendingBaseTS, chain.ChangeCost = untilTS, 0
+		r.base.recordSavedProgress(nil, r.extendedAt)
 		r.startBase()
 	}
 	r.saveProgress(func() { done(nil) })
@@ -210,9 +284,8 @@ func (r *rounds) startBase() {
 	if chain.PendingBaseTS == 0 {
 		return
 	}
-	r.base.progressAt = r.service.Runtime.Now()
 	r.runWindowJob(archive.Window{UntilTS: chain.PendingBaseTS}, &r.base, func(objects []archive.Object) {
-		if chain.BaseTS == 0 {
+		if r.base.recordSavedProgress(nil, r.service.Runtime.Now()); chain.BaseTS == 0 {
 			r.record.RecoverableFromTS = chain.PendingBaseTS
 		}
 		chain.BaseTS, chain.PendingBaseTS, chain.BaseCost, r.base.lastError = chain.PendingBaseTS, 0, computeCost(objects), ""
@@ -226,20 +299,30 @@ func (r *rounds) saveProgress(done func()) {
 		r.record.RecoverableUntilTS = chain.EndTS
 	}
 	r.coordinator.saveRecord(r.work, func() {
-		if done(); r.onSaved != nil {
-			r.onSaved()
-		}
+		done()
+		r.notifySaved()
 	})
 }
 
-// awaitPresent calls done once a timestamp from after the call is recoverable.
+func (r *rounds) notifySaved() {
+	if r.onSaved != nil {
+		r.onSaved()
+	}
+}
+
+// awaitPresent calls done once a timestamp from after the call is recoverable, or the backup has halted.
 func (r *rounds) awaitPresent(within scope, done func()) {
-	r.getTimestamp(within, func(presentTS keyspace.Timestamp, err error) {
+	if r.isHalted() {
+		done()
+		return
+	}
+	getTimestamp(r.service, within, func(presentTS keyspace.Timestamp, err error) {
 		if err != nil {
+			within.retry(0, func() { r.awaitPresent(within, done) })
 			return
 		}
 		r.isHurried, r.onSaved = true, within.guard(func() {
-			if r.record.RecoverableUntilTS >= presentTS {
+			if r.record.RecoverableUntilTS >= presentTS || r.isHalted() {
 				done()
 			}
 		})

@@ -38,10 +38,12 @@ func (s scope) after(delay time.Duration, task func()) loop.Timer {
 	return s.loop.After(delay, s.guard(task))
 }
 
-// retry runs task after a delay that doubles with failureCount, which counts from 0.
-func (s scope) retry(failureCount int, task func()) {
-	s.after(min(minRetryDelay<<min(failureCount, 8), maxRetryDelay), task)
+// getRetryDelay doubles with failureCount, which counts from 0.
+func getRetryDelay(failureCount int) time.Duration {
+	return min(minRetryDelay<<min(failureCount, 8), maxRetryDelay)
 }
+
+func (s scope) retry(failureCount int, task func()) { s.after(getRetryDelay(failureCount), task) }
 
 func (s scope) runInBackground(work func() error, done func(error)) {
 	var err error

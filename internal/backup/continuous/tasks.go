@@ -16,6 +16,9 @@ const (
 	pollTimeout  = 1500 * time.Millisecond
 	// A server cancels and forgets a task that has not been polled for taskIdleTimeout.
 	taskIdleTimeout = 5 * time.Second
+	// A task of a base outlasts a pause of its server, and a failover of the coordinator.
+	basePollTimeout = 5 * time.Second
+	baseIdleTimeout = 10 * time.Second
 )
 
 type taskID uint64
@@ -28,22 +31,27 @@ const (
 	kindBase
 	kindRestore
 	kindManifest
+	kindAudit
 	kindCount
 )
 
 // maxRunningCounts bounds the tasks of each kind on one server, and with them its memory.
-var maxRunningCounts = [kindCount]int{kindChanges: 4, kindBase: 2, kindRestore: 4, kindManifest: 4}
+var maxRunningCounts = [kindCount]int{kindChanges: 4, kindBase: 2, kindRestore: 4, kindManifest: 4, kindAudit: 1}
 
-// task asks a server to capture Window, to restore the snapshot at its UntilTS, or to write Manifest. Each poll repeats it.
+// task asks a server to capture Window, to restore the snapshot at its UntilTS, to write Manifest, or to run Check. Each poll repeats it.
 type task struct {
 	ID          taskID
-	Path        *archive.Path `json:",omitzero"` // Only a restore has one.
 	Destination destination
 	Keys        keyspace.Range
 	Window      archive.Window
 	IsRestore   bool              `json:",omitzero"`
 	Identity    string            `json:",omitzero"`
+	Path        *archive.Path     `json:",omitzero"`
 	Manifest    *archive.Manifest `json:",omitzero"`
+	Claims      []archive.Claim   `json:",omitzero"`
+	Check       *check            `json:",omitzero"`
+	// IsRepeat marks a capture that must not reuse the objects of an earlier one.
+	IsRepeat bool `json:",omitzero"`
 	// Timeout bounds the write of one object. A restore has none.
 	Timeout time.Duration `json:",omitzero"`
 }
@@ -52,7 +60,9 @@ func (t *task) getKind() taskKind {
 	switch {
 	case t.IsRestore:
 		return kindRestore
-	case t.Manifest != nil:
+	case t.Check != nil && t.Check.AuditedTS != 0:
+		return kindAudit
+	case t.Manifest != nil || t.Check != nil:
 		return kindManifest
 	case t.Window.IsBase():
 		return kindBase
@@ -60,9 +70,17 @@ func (t *task) getKind() taskKind {
 	return kindChanges
 }
 
+func (t *task) getTimeouts() (poll, idle time.Duration) {
+	if t.getKind() == kindBase {
+		return basePollTimeout, baseIdleTimeout
+	}
+	return pollTimeout, taskIdleTimeout
+}
+
 // taskResult is nil in the answer for an unfinished task. Keys is the part of the task's range, from its start, that is done.
 type taskResult struct {
 	restore.RangeReceipt
+	checkResult
 	Objects []archive.Object `json:",omitzero"`
 	// MissingNames are the objects for lack of which the task has not written its manifest.
 	MissingNames []string `json:",omitzero"`
@@ -78,8 +96,9 @@ func (s *Service) runTask(within scope, address keyspace.Address, sent task, don
 		send = func(respond func(*taskResult, error)) { s.pollTask(sent, respond) }
 	} else {
 		encoded := encodeJSON(sent)
+		timeout, _ := sent.getTimeouts()
 		send = func(respond func(*taskResult, error)) {
-			s.Metadata.SendBackupTask(address, encoded, pollTimeout, newReceiver(respond))
+			s.Metadata.SendBackupTask(address, encoded, timeout, newReceiver(respond))
 		}
 	}
 	var poll func()
@@ -117,19 +136,44 @@ type hostedTask struct {
 	result         *taskResult
 	err            error
 	longestRequest time.Duration
+	// aliases are the IDs under which later coordinators have adopted the task.
+	aliases []taskID
+}
+
+// adoptTask gives request's ID to the same capture of an earlier coordinator, and returns that, or nil.
+func (s *Service) adoptTask(request *task) (adopted *hostedTask) {
+	if kind := request.getKind(); kind != kindBase && kind != kindChanges || request.IsRepeat {
+		return nil
+	}
+	for _, t := range s.tasks {
+		isSame := t.getKind() == request.getKind() && t.Destination == request.Destination && t.Window == request.Window && t.Keys == request.Keys
+		if isSame && t.err == nil && (adopted == nil || t.ID < adopted.ID) {
+			adopted = t
+		}
+	}
+	if adopted != nil {
+		s.tasks[request.ID], adopted.aliases = adopted, append(adopted.aliases, request.ID)
+	}
+	return adopted
 }
 
 func (s *Service) pollTask(request task, respond func(*taskResult, error)) {
 	t := s.tasks[request.ID]
+	if t == nil {
+		t = s.adoptTask(&request)
+	}
 	if t == nil {
 		t = &hostedTask{task: request, lifetime: s.derive()}
 		s.tasks[t.ID] = t
 		s.queues[t.getKind()] = append(s.queues[t.getKind()], t)
 		defer s.startQueuedTasks(t.getKind())
 	}
-	t.restartIdleTimer(s.scope, taskIdleTimeout, func() {
+	_, idleTimeout := t.getTimeouts()
+	t.restartIdleTimer(s.scope, idleTimeout, func() {
 		t.lifetime.cancel()
-		delete(s.tasks, t.ID)
+		for _, id := range append(t.aliases, t.ID) {
+			delete(s.tasks, id)
+		}
 	})
 	if t.result != nil || t.err != nil {
 		respond(t.result, t.err)
@@ -173,6 +217,8 @@ func (s *Service) startTask(t *hostedTask) {
 		startRestoreTask(s, t, retryingStore{store}, finish)
 	case t.Manifest != nil:
 		startManifestTask(s, t, store, finish)
+	case t.Check != nil:
+		startCheckTask(s, t, store, finish)
 	default:
 		startCaptureTask(s, t, store, finish)
 	}

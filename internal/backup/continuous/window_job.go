@@ -1,7 +1,9 @@
 package continuous
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/jorvik-market/jorvik/internal/backup/archive"
@@ -19,26 +21,35 @@ type windowJob struct {
 	openRangeCount int
 	// captures are the finished tasks.
 	captures []capture
+	// saving ends when the saved captures are given up.
+	saving scope
+	// waits describes the step of each open range, by its start.
+	waits map[keyspace.Position]string
 	// repeatCount counts the manifests whose objects were incomplete.
 	repeatCount int
 	done        func([]archive.Object)
 }
 
-// capture holds all changes of the window in keys.
+// capture is a finished task. Its address is empty if an earlier leadership ran it.
 type capture struct {
-	keys    keyspace.Range
+	archive.Capture
 	address keyspace.Address
-	objects []archive.Object
 }
 
 func (r *rounds) runWindowJob(window archive.Window, health *jobHealth, done func([]archive.Object)) {
 	job := &windowJob{
-		scope: r.work, rounds: r, health: health, done: done,
+		scope: r.work.derive(), rounds: r, health: health, done: done, waits: map[keyspace.Position]string{},
 		manifest: archive.Manifest{ID: r.record.BackupID, Window: window, Recipient: r.record.Recipient},
 	}
-	for _, table := range listTables() {
-		job.addRange(table)
+	health.describeWait = job.describeWait
+	job.loadProgress(0)
+}
+
+func (j *windowJob) describeWait() string {
+	if len(j.waits) == 0 {
+		return "the destination"
 	}
+	return fmt.Sprintf("%s (unfinished ranges: %d)", j.waits[slices.Min(slices.Collect(maps.Keys(j.waits)))], len(j.waits))
 }
 
 func (j *windowJob) addRange(keys keyspace.Range) {
@@ -54,33 +65,41 @@ func (j *windowJob) startRange(keys keyspace.Range, failureCount int) {
 		j.rounds.recordFailure(j.health, err)
 		j.retry(failureCount, func() { j.startRange(keys, failureCount+1) })
 	}
+	j.waits[keys.Start] = "the list of shards"
 	j.rounds.coordinator.getLayout(j.scope, func(layout *meta.Status) {
-		route, isFound := findRoute(layout, keys.Start)
-		if !isFound {
+		shard := findShard(layout, keys.Start)
+		if shard == nil {
 			retry(fmt.Errorf("no shard holds the start of range %v", keys))
 			return
 		}
-		j.addRange(keyspace.Range{Start: route.Range.End, End: keys.End})
-		keys.End = min(keys.End, route.Range.End)
+		j.addRange(keyspace.Range{Start: shard.Range.End, End: keys.End})
+		keys.End = min(keys.End, shard.Range.End)
+		j.waits[keys.Start] = fmt.Sprintf("shard %d to have a leader, and to settle its transactions", shard.ID)
 		j.rounds.service.Coordinator.Seal(keys, j.manifest.UntilTS, j.bindError(func(err error) {
 			if err != nil {
-				retry(fmt.Errorf("shard %d: %w", route.ID, err))
+				retry(fmt.Errorf("shard %d: %w", shard.ID, err))
 				return
 			}
-			j.captureRange(keys, listReplicas(layout, route), retry)
+			j.captureRange(keys, shard, listReplicas(layout, shard.Route), retry)
 		}))
 	})
 }
 
-func (j *windowJob) captureRange(keys keyspace.Range, replicas []keyspace.Address, retry func(error)) {
-	sent := task{Destination: j.rounds.record.destination, Keys: keys, Window: j.manifest.Window}
+func (j *windowJob) captureRange(keys keyspace.Range, shard *meta.ShardStatus, replicas []keyspace.Address, retry func(error)) {
+	j.waits[keys.Start] = fmt.Sprintf("a server of shard %d to write its objects", shard.ID)
+	sent := task{Destination: j.rounds.record.destination, Keys: j.limitRange(keys, shard), Window: j.manifest.Window, IsRepeat: j.repeatCount > 0}
 	j.rounds.service.dispatchTask(j.scope, replicas, sent, func(address keyspace.Address, result *taskResult, err error) {
 		if err != nil {
 			retry(err)
 			return
 		}
-		j.health.progressAt = j.rounds.service.Runtime.Now()
-		j.captures = append(j.captures, capture{keyspace.Range{Start: keys.Start, End: result.Keys.End}, address, result.Objects})
+		j.health.recordProgress(j.rounds.service.Runtime.Now())
+		delete(j.waits, keys.Start)
+		finished := archive.Capture{Keys: keyspace.Range{Start: keys.Start, End: result.Keys.End}, Objects: slices.Clone(result.Objects)}
+		for index := range finished.Objects {
+			finished.Objects[index].ContinuesShard = !finished.Objects[index].IsSorted && keys.Start > shard.Range.Start
+		}
+		j.captures = append(j.captures, capture{finished, address})
 		j.addRange(keyspace.Range{Start: result.Keys.End, End: keys.End})
 		if j.openRangeCount--; j.openRangeCount == 0 {
 			j.writeManifest(0)
@@ -89,48 +108,57 @@ func (j *windowJob) captureRange(keys keyspace.Range, replicas []keyspace.Addres
 }
 
 func (j *windowJob) writeManifest(failureCount int) {
-	manifest := j.manifest
+	r, manifest := j.rounds, j.manifest
 	for _, finished := range j.captures {
-		manifest.Objects = append(manifest.Objects, finished.objects...)
+		manifest.Objects = append(manifest.Objects, finished.Objects...)
 	}
-	j.rounds.coordinator.runManifestTask(j.scope, task{Manifest: &manifest}, func(result *taskResult, err error) {
-		switch {
-		case err != nil:
-			j.rounds.recordFailure(j.health, err)
-			j.retry(failureCount, func() { j.writeManifest(failureCount + 1) })
-		case len(result.MissingNames) > 0:
-			j.retry(j.repeatCount, func() { j.repeatCaptures(result.MissingNames) })
-			j.repeatCount++
-		default:
-			j.done(manifest.Objects)
-		}
+	manifest.AwaitsBase = !manifest.IsBase() && r.record.Chain.BaseTS == 0
+	r.claimWindow(manifest.Window, func(claims []archive.Claim) {
+		r.coordinator.runManifestTask(j.scope, task{Manifest: &manifest, Claims: claims}, func(result *taskResult, err error) {
+			switch {
+			case err != nil:
+				r.recordFailure(j.health, err)
+				j.retry(failureCount, func() { j.writeManifest(failureCount + 1) })
+			case result.Conflict != "":
+				r.halt(result.Conflict)
+			case len(result.MissingNames) > 0:
+				j.retry(j.repeatCount, func() { j.repeatCaptures(result.MissingNames) })
+				j.repeatCount++
+			default:
+				r.record.Lineage.closeClaims(claims)
+				j.cancel()
+				j.done(manifest.Objects)
+			}
+		})
 	})
 }
 
 // repeatCaptures follows writes to another directory with the same header, such as a copy that one server has mounted.
 func (j *windowJob) repeatCaptures(missingNames []string) {
 	j.captures = slices.DeleteFunc(j.captures, func(finished capture) bool {
-		for _, object := range finished.objects {
+		for _, object := range finished.Objects {
 			if _, isMissing := slices.BinarySearch(missingNames, object.Name); isMissing {
 				j.rounds.recordFailure(j.health, fmt.Errorf("%s: server %s has written %s, which another server does not find; "+
-					"every server needs the same storage at the URL", j.rounds.record.URL, finished.address, object.Name))
+					"every server needs the same storage at the URL", j.rounds.record.URL, cmp.Or(finished.address, "of its shard"), object.Name))
 				j.rounds.service.recordServerFailure(finished.address)
-				j.addRange(finished.keys)
+				j.addRange(finished.Keys)
 				return true
 			}
 		}
 		return false
 	})
+	j.health.saved.Serials = nil
+	j.restartSaving(0)
 }
 
-// findRoute returns the newest shard that holds position.
-func findRoute(layout *meta.Status, position keyspace.Position) (route keyspace.Route, isFound bool) {
+// findShard returns the newest shard that holds position, or nil.
+func findShard(layout *meta.Status, position keyspace.Position) (found *meta.ShardStatus) {
 	for index := range layout.Shards {
-		if shard := &layout.Shards[index]; shard.Range.Contains(position) && (!isFound || shard.Epoch > route.Epoch) {
-			route, isFound = shard.Route, true
+		if shard := &layout.Shards[index]; shard.Range.Contains(position) && (found == nil || shard.Epoch > found.Epoch) {
+			found = shard
 		}
 	}
-	return route, isFound
+	return found
 }
 
 // listReplicas returns the live voters, or all if none is. The leader comes first, because it has the seal first.

@@ -14,6 +14,9 @@ import (
 	"github.com/jorvik-market/jorvik/internal/backup/objectstore"
 )
 
+// maxPruneLead allows for a --before from another machine's clock.
+const maxPruneLead = time.Minute
+
 func validateBackupURL(_ *cobra.Command, args []string) error {
 	if _, err := objectstore.ParseURL(args[0]); err != nil {
 		return newUsageError("%w", err)
@@ -39,7 +42,8 @@ func newBackupStartCommand() *cobra.Command {
 		Short: "Make the servers write a base, and then every change",
 		Long: `Start a continuous backup to an empty destination, or to this cluster's earlier one. URL is file:///PATH,
 which every server must have mounted, or s3://BUCKET/PREFIX. The servers take the credentials, the region
-and the endpoint from their own AWS_* variables and files. The command returns at once, and is safe to repeat.`,
+and the endpoint from their own AWS_* variables and files. The command does not wait for the base, and is
+safe to repeat. It also resumes a backup that has halted, as after an accepted loss, with a new base.`,
 		Example: `  jorvik backup start file:///mnt/backups/shop
   jorvik backup start s3://backups/shop --recipient "$(age-keygen -y key.txt)"`,
 		Args: cobra.MatchAll(cobra.ExactArgs(1), validateBackupURL, func(cmd *cobra.Command, _ []string) error {
@@ -80,8 +84,8 @@ func newBackupStopCommand() *cobra.Command {
 		Use:   "stop",
 		Short: "End the continuous backup",
 		Long: `Wait up to 6 s for the changes until now to be written, end the continuous backup, and show which times
-it can restore. It exits with 1 if it has ended without the latest changes. It deletes nothing,
-and is safe to repeat.`,
+it can restore. It exits with 1 if it has ended without the latest changes, and so does each repeat.
+It deletes nothing.`,
 		Example: "  jorvik backup stop",
 		Args:    cobra.NoArgs,
 	}, func(cmd *cobra.Command, store *client.Client, flags *clientFlags) error {
@@ -108,7 +112,7 @@ func formatContinuousBackup(backup *jorvikv1.ContinuousBackup) string {
 	}
 	lines := []string{"url:\t" + backup.Url, "state:\t" + state, "encrypted for:\t" + cmp.Or(backup.Recipient, "not encrypted")}
 	if backup.RecoverableUntil == nil {
-		lines = append(lines, "recoverable:\tnothing, because no base is complete")
+		lines = append(lines, "recoverable:\tnothing, because the destination has no complete base for the latest changes")
 	} else {
 		lines = append(lines, "recoverable from:\t"+formatBackupTime(backup.RecoverableFrom.AsTime()),
 			"recoverable until:\t"+formatBackupTime(backup.RecoverableUntil.AsTime()))
@@ -116,8 +120,8 @@ func formatContinuousBackup(backup *jorvikv1.ContinuousBackup) string {
 	if backup.IsRunning {
 		lines = append(lines, fmt.Sprintf("lag:\t%v", time.Duration(backup.LagMs)*time.Millisecond))
 	}
-	if backup.IsRunning && backup.Error != "" {
-		lines = append(lines, "retrying after:\t"+backup.Error)
+	if backup.Error != "" {
+		lines = append(lines, "error:\t"+backup.Error)
 	}
 	return strings.Join(lines, "\n")
 }
@@ -129,14 +133,17 @@ func newBackupPruneCommand() *cobra.Command {
 		Use:   "prune URL",
 		Short: "Delete what no time from --before on needs",
 		Long: `Delete everything older than the last base that precedes --before. Every time from then on stays
-recoverable. The command accesses URL itself, and needs no cluster and no identity. It is safe beside a
-running backup, and to repeat.`,
+recoverable. It first reads all of that base, and deletes nothing if it is damaged. The command accesses URL
+itself, and needs no cluster and no identity. It is safe beside a running backup, and to repeat.`,
 		Example: `  jorvik backup prune s3://backups/shop --before "$(date -u -d '7 days ago' +%FT%TZ)"`,
 		Args:    cobra.MatchAll(cobra.ExactArgs(1), validateBackupURL),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			before, err := parseBackupTime("before", beforeText)
 			if err != nil {
 				return err
+			}
+			if time.Until(before) > maxPruneLead {
+				return newUsageError("--before is %s, which is in the future; it names the oldest time to keep", beforeText)
 			}
 			store, err := objectstore.Open(args[0])
 			if err != nil {

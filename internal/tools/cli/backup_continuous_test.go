@@ -44,7 +44,7 @@ func TestContinuousBackupToADirectory(t *testing.T) {
 	target.run(0, "audit")
 	require.Contains(t, target.run(1, "backup start", url).stderr, "it holds the backup of cluster")
 
-	pruned := runCommand(t, "", "backup", "prune", url, "--before", "2100-01-01T00:00:00Z")
+	pruned := runCommand(t, "", "backup", "prune", url, "--before", time.Now().Add(time.Second).Format(time.RFC3339Nano))
 	require.Zero(t, pruned.exitStatus, pruned.stderr)
 	require.Contains(t, target.run(0, "restore --dry-run", url).stdout, "verified")
 	target.run(1, "restore --dry-run --until", until, url, "--identity", identityPath)
@@ -60,7 +60,7 @@ func TestStopOfABackupThatLacksChangesFails(t *testing.T) {
 	stopped := source.run(1, "backup stop")
 	require.Contains(t, stopped.stdout, "stopped")
 	require.Contains(t, stopped.stderr, "without the latest changes")
-	source.run(0, "backup stop")
+	require.Contains(t, source.run(1, "backup stop").stderr, "without the latest changes")
 }
 
 func TestContinuousBackupUsageErrors(t *testing.T) {
@@ -71,6 +71,7 @@ func TestContinuousBackupUsageErrors(t *testing.T) {
 		"not one age public key":    {"backup", "start", "file:///backup", "--recipient", ""},
 		"starts with age1":          {"backup", "start", "file:///backup", "--recipient", "AGE-SECRET-KEY-1hunter2"},
 		"a time with its zone":      {"backup", "prune", "file:///backup", "--before", "2027-01-10 09:30"},
+		"is in the future":          {"backup", "prune", "file:///backup", "--before", "2100-01-01T00:00:00Z"},
 		`--until is ""`:             {"restore", "file:///backup", "--until", ""},
 		"a file holds one snapshot": {"restore", "sale.backup", "--until", "2027-01-10T09:30:00Z"},
 	} {

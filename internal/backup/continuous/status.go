@@ -1,0 +1,105 @@
+package continuous
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/backup/objectstore"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+)
+
+// verifyTimeout bounds the requests with which a status checks the times of a backup that writes nothing.
+const verifyTimeout = 2 * time.Second
+
+type statusCallback = func(*jorvikv1.ContinuousBackup, error)
+
+func (c *coordinator) getStatus() *jorvikv1.ContinuousBackup {
+	record := &c.record
+	backup := &jorvikv1.ContinuousBackup{Url: record.URL, Recipient: record.Recipient, IsRunning: record.IsRunning, Error: record.StopFailure}
+	setRecoverableTimes(backup, record.RecoverableFromTS, record.RecoverableUntilTS)
+	if r := c.rounds; r != nil {
+		backup.LagMs, backup.Error = c.getLag().Milliseconds(), r.getError()
+		backup.IsWritingBase = !r.isHalted() && (record.Chain.BaseTS == 0 || record.Chain.PendingBaseTS != 0)
+		if r.round.headerFailureCount >= maxHeaderFailureCount && !r.isHalted() {
+			setRecoverableTimes(backup, 0, 0)
+			backup.Error += "; if the destination has been emptied or replaced, " + restartAdvice
+		}
+	}
+	return backup
+}
+
+// setRecoverableTimes leaves them absent if fromTS is zero.
+func setRecoverableTimes(backup *jorvikv1.ContinuousBackup, fromTS, untilTS keyspace.Timestamp) {
+	if backup.RecoverableFrom, backup.RecoverableUntil = nil, nil; fromTS != 0 {
+		backup.RecoverableFrom, backup.RecoverableUntil = timestamppb.New(fromTS.Time()), timestamppb.New(untilTS.Time())
+	}
+}
+
+func (c *coordinator) getLag() time.Duration {
+	since := c.record.StartedAt
+	if c.record.RecoverableUntilTS != 0 {
+		since = c.record.RecoverableUntilTS.Time()
+	}
+	return max(c.service.Runtime.WallTime().Sub(since), 0)
+}
+
+// findRemainingBase returns the first of bases among the recoverable times, or zero.
+func (r *record) findRemainingBase(bases []keyspace.Timestamp) keyspace.Timestamp {
+	if index, _ := slices.BinarySearch(bases, r.RecoverableFromTS); index < len(bases) && bases[index] <= r.RecoverableUntilTS {
+		return bases[index]
+	}
+	return 0
+}
+
+// reportStatus reads the destination of a backup that has stopped or halted, because no round follows a prune or a deletion then.
+// It lists the bases, and then all manifests, as far as it gets within verifyTimeout.
+func (c *coordinator) reportStatus(done statusCallback) {
+	backup, record := c.getStatus(), c.record
+	if c.rounds != nil && !c.rounds.isHalted() || record.RecoverableUntilTS == 0 {
+		done(backup, nil)
+		return
+	}
+	within, failure := c.derive(), fmt.Sprintf("the recoverable times are unverified: %s did not answer within %v", record.URL, verifyTimeout)
+	finish := func() {
+		within.cancel()
+		backup.Error = cmp.Or(backup.Error, failure)
+		done(backup, nil)
+	}
+	within.after(verifyTimeout, finish)
+	runCheck := func(sent check, next func(checkResult)) {
+		var result checkResult
+		c.service.useStore(within, record.URL, func(ctx context.Context, store objectstore.Store) (err error) {
+			result, err = sent.run(ctx, store, record.BackupID)
+			return err
+		}, func(err error) {
+			if err == nil {
+				failure = result.Conflict
+				next(result)
+				return
+			}
+			if failure = "the recoverable times are unverified: " + getErrorMessage(err); getErrorCode(err) == codes.DataLoss {
+				failure = getErrorMessage(err)
+				setRecoverableTimes(backup, 0, 0)
+			}
+			finish()
+		})
+	}
+	runCheck(check{}, func(listed checkResult) {
+		fromTS := record.findRemainingBase(listed.Bases)
+		setRecoverableTimes(backup, fromTS, record.RecoverableUntilTS)
+		runCheck(check{AuditedTS: record.RecoverableUntilTS}, func(audited checkResult) {
+			if fromTS = max(fromTS, audited.FirstBaseTS); audited.FirstBaseTS == 0 {
+				fromTS, failure = 0, cmp.Or(failure, "a manifest that the latest time needs has been deleted or pruned")
+			}
+			setRecoverableTimes(backup, fromTS, record.RecoverableUntilTS)
+			finish()
+		})
+	})
+}
