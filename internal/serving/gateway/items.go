@@ -60,6 +60,7 @@ func (g *Gateway) watchItems(ctx context.Context, request *jorvikv1.WatchItemsRe
 		return err
 	}
 	defer g.budget.StreamCount.Add(-1)
+	g.confirmWatch(ctx)
 	isEqual := func(a, b *jorvikv1.Item) bool { return proto.Equal(a, b) }
 	needsHeartbeats := slices.Contains(metadata.ValueFromIncomingContext(ctx, jorvikv1.HeartbeatHeader), "1")
 	var sendTime time.Time

@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
@@ -25,6 +26,7 @@ func (g *Gateway) watchOrders(ctx context.Context, request *jorvikv1.WatchOrders
 		return err
 	}
 	defer g.budget.StreamCount.Add(-1)
+	g.confirmWatch(ctx)
 	if err := g.phase.checkCursor(ctx, request.AfterTs, request.ClusterId); err != nil {
 		return err
 	}
@@ -66,6 +68,14 @@ func (g *Gateway) watchOrders(ctx context.Context, request *jorvikv1.WatchOrders
 		if err := cmp.Or(g.pauseWatch(ctx, watch.GetDelay()), g.policy.AuthorizeContext(ctx, security.RoleRead)); err != nil {
 			return err
 		}
+	}
+}
+
+// confirmWatch sends the header of a gRPC stream that a ready gateway has admitted. If a shard then fails the
+// stream before its first response, the header tells the client that the gateway works, so it keeps trying.
+func (g *Gateway) confirmWatch(ctx context.Context) {
+	if g.CheckReady() == nil {
+		_ = grpc.SendHeader(ctx, nil) // It fails over HTTP, and for a client that has gone.
 	}
 }
 

@@ -31,6 +31,9 @@ type requiredNumbers struct {
 // one of its requiredNumbers. Only a request that has a 0 there is decoded twice.
 func decodeRequestJSON(data []byte, request proto.Message) error {
 	if err := protojson.Unmarshal(data, request); err != nil {
+		if path := findInvalidElement(data, request.ProtoReflect()); path != "" {
+			return fmt.Errorf("%s: %w", path, err)
+		}
 		return err
 	}
 	if !json.Valid(data) { // protojson reads a number with an empty exponent, such as 1e, as 1.
