@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
@@ -143,22 +144,22 @@ func TestClientThatReadsNoRepliesIsEvictedWhileOthersCommit(t *testing.T) {
 func TestStalledBodiesAreEvictedWhileOthersCommit(t *testing.T) {
 	f := startSmallFixture(t)
 	var connections []net.Conn
-	for range 20 {
-		connections = append(connections, f.sendRawHTTP("POST /v1/items HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1000000\r\n\r\n{"))
+	const bodySize = 2 << 20
+	inputCapacity := f.gateway.budget.Memory.Capacity / 4
+	for range inputCapacity / bodySize {
+		connections = append(connections, f.sendRawHTTP(fmt.Sprintf("POST /v1/items HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n{", bodySize)))
 	}
-	waitUntil(t, func() bool { return f.getUsage().HasOversizedGrant })
+	waitUntil(t, func() bool { return f.getUsage().InputBytes == inputCapacity })
 	require.LessOrEqual(t, f.getUsage().UsedBytes, f.gateway.budget.Memory.Capacity)
 	require.Equal(t, http.StatusOK, f.sendHTTP("POST", "/v1/orders", orderJSON).statusCode)
 	require.Equal(t, committed, f.streamOrders(newOrders("stream", 1))[0].Outcome.GetStatus())
-	wasAnswered := make(chan bool, len(connections))
-	for _, connection := range connections {
-		go func() {
-			count, _ := connection.Read(make([]byte, 1))
-			wasAnswered <- count > 0
-		}()
-	}
-	for <-wasAnswered { // A request that waited for memoryTimeout gets a refusal, and an evicted one nothing.
-	}
+	// Only an eviction makes room for a large request before the stalled ones time out.
+	large := &jorvikv1.ReadSnapshotRequest{CouponCodes: slices.Repeat([]string{strings.Repeat("c", jorvikv1.MaxIdentifierSize)}, 2000)}
+	require.Eventually(t, func() bool {
+		_, err := f.ReadSnapshot(f.ctx, large)
+		return err == nil
+	}, waitTimeout/2, 10*time.Millisecond)
+	require.Greater(t, f.getUsage().InputBytes, int64(0), "the other stalled connections stay")
 	for _, connection := range connections {
 		require.NoError(t, connection.Close())
 	}

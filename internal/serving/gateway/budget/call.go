@@ -65,21 +65,24 @@ func (c *Call) RecordRefusal(err error) error {
 	return err
 }
 
-// ReserveUnread precedes the read of a request of up to size bytes. It covers the decoded
-// request too, so that requests do not wait for each other's memory after they have been read.
+// ReserveUnread precedes the read of a request, up to its first size bytes. Open has reserved windowSize for it.
 func (c *Call) ReserveUnread(size int, windowSize int64) error {
-	err := c.Resize(c, c.FixedCost+max(estimateUnreadRequestCost(size), windowSize), memoryTimeout)
-	c.BeginClientWait()
-	return c.RecordRefusal(err)
+	if int64(size) <= windowSize || c.TryReserveMessage(c.FixedCost+windowSize, int64(size)) {
+		c.BeginClientWait()
+		return nil
+	}
+	c.EndClientWait()
+	defer c.BeginClientWait()
+	return c.RecordRefusal(c.ReserveInput(c, int64(size), callInputTimeouts))
 }
 
-// AcceptRequest precedes decoding, and releases what ReserveUnread took in excess.
+// AcceptRequest precedes the decoding of a request that has been read.
 func (c *Call) AcceptRequest(size, fieldCount int) error {
 	if fieldCount > MaxFieldCount {
 		return ErrTooManyFields
 	}
 	c.requestCost = estimateRequestCost(size, fieldCount)
-	return c.RecordRefusal(c.Resize(c, c.FixedCost+c.requestCost, memoryTimeout))
+	return c.RecordRefusal(c.AcceptMessage(c, c.FixedCost+c.requestCost, memoryTimeout))
 }
 
 // BeginWork reserves readCost more for the reply.

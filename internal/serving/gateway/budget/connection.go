@@ -45,6 +45,7 @@ func (l *ConnectionLimiter) AdmitConnection(socket net.Conn) *Connection {
 		_ = socket.Close()
 	})
 	c.buffers, c.Input = Reservation{Budget: c.Budget}, Reservation{Budget: c.Budget, needsFullMargin: true}
+	c.Backlog = Reservation{Budget: c.Budget, Owner: Owner{Class: ClassReader}}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if l.anonymous == nil {
@@ -74,6 +75,8 @@ type Connection struct {
 	caller Caller
 	// Input is for bytes that no call accounts for, such as an incomplete HTTP header.
 	Input Reservation
+	// Backlog is for input that is read only so that the client's write ends.
+	Backlog Reservation
 
 	// Class is a Class. While it is ClassPublic, AnonymousEntry is charged for the connection.
 	class                   atomic.Int32
@@ -122,6 +125,7 @@ func (c *Connection) Close() error {
 		c.Budget.close()
 		c.buffers.Release()
 		c.Input.Release()
+		c.Backlog.Release()
 		c.limiter.authenticated.Delete(c)
 		if entry := c.GetAnonymousEntry(); entry != nil {
 			entry.Remove()

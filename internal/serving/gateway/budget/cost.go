@@ -57,10 +57,5 @@ func estimateRequestCost(size, fieldCount int) int64 {
 	return int64(RequestByteCost*size + RowCost*fieldCount)
 }
 
-// estimateUnreadRequestCost is the most that a request of size bytes can cost. A field has two bytes or more.
-func estimateUnreadRequestCost(size int) int64 {
-	return estimateRequestCost(size, min(size/2+1, MaxFieldCount))
-}
-
 // UsualHTTPHeaderCost is the memory of a header of up to 512 bytes, which HTTPConnectionCost covers once.
 const UsualHTTPHeaderCost = 2 << 10

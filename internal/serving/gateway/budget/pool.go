@@ -48,6 +48,7 @@ type Pool struct {
 	// request that exceeds every share, and breaks a deadlock of partly granted requests.
 	oversizedGrant      atomic.Pointer[Reservation]
 	oversizedGrantQueue oversizedGrantQueue
+	input               inputPool
 	// isExhausted is set by a denied request, and hasClosedDenial by the end of its connection. evictStalled clears both.
 	isExhausted, hasClosedDenial atomic.Bool
 	tickCount                    atomic.Int64
@@ -65,7 +66,9 @@ func NewPool(capacity int64) *Pool {
 type Usage struct {
 	// PublicBytes is the part of UsedBytes that belongs to ClassPublic.
 	UsedBytes, PublicBytes int64
-	HasOversizedGrant      bool
+	// InputBytes is the use of the input pool, which is no part of UsedBytes.
+	InputBytes        int64
+	HasOversizedGrant bool
 	// clientWaitCount counts the reservations that wait for a client to send or to read.
 	clientWaitCount int
 }
@@ -73,6 +76,7 @@ type Usage struct {
 // GetUsage locks every connection's budget in turn.
 func (p *Pool) GetUsage() Usage {
 	usage := Usage{UsedBytes: p.usedBytes.Load(), PublicBytes: p.classBytes[ClassPublic].Load(), HasOversizedGrant: p.oversizedGrant.Load() != nil}
+	usage.InputBytes, _, _ = p.input.getState()
 	for _, a := range p.listBudgets() {
 		a.mutex.Lock()
 		usage.clientWaitCount += len(a.waitStarts)
@@ -101,6 +105,8 @@ type ConnectionBudget struct {
 	mutex               sync.Mutex
 	heldBytes           int64
 	isClosed, wasDenied bool
+	// inputBytes is the connection's part of the input pool, and completeInputBytes the part of that which needs no more input.
+	inputBytes, completeInputBytes int64
 	// waitStarts has the tickCount at which each reservation began to wait for the client.
 	waitStarts map[*Reservation]int64
 }
@@ -147,7 +153,7 @@ func (p *Pool) evictStalled() {
 		if size := a.countWaitingBytes(tickCount - stallTickCount); size > 0 {
 			stalledBytes[a], total = size, total+size
 		}
-		hasDemand = hasDemand || a.wasDenied && a.countWaitingBytes(tickCount-stallTickCount+1) <= a.heldBytes/2
+		hasDemand = hasDemand || a.wasDenied && a.countWaitingBytes(tickCount-stallTickCount+1) <= (a.heldBytes+a.inputBytes)/2
 		a.wasDenied = false
 		a.mutex.Unlock()
 	}
@@ -170,12 +176,12 @@ func (a *ConnectionBudget) countWaitingBytes(lastStart int64) (size int64) {
 		case oversizedGrant == r || r.isQueuedReply && oversizedGrant != nil && oversizedGrant.Budget == a:
 			return a.pool.Capacity
 		case r.isQueuedReply: // It blocks the results behind it.
-			size += a.heldBytes
+			size += a.heldBytes + a.inputBytes
 		default:
-			size += r.size
+			size += r.size + r.inputSize
 		}
 	}
-	return min(size, a.heldBytes)
+	return min(size, a.heldBytes+a.inputBytes)
 }
 
 // Owner selects the limits that apply to a reservation.
@@ -196,6 +202,9 @@ type Reservation struct {
 	isPage        bool
 	isQueuedReply bool
 	size          int64
+	// inputSize is charged to the input pool. Only the reservation's owner changes it, or the connection's end.
+	inputSize       int64
+	isInputComplete bool
 	// OpenCount, unless it is nil, is decremented by the release.
 	openCount *atomic.Int64
 }
@@ -239,9 +248,13 @@ func (r *Reservation) tryResizeLocked(size int64) bool {
 			return true
 		}
 	}
-	a.wasDenied = true
-	pool.isExhausted.Store(true)
+	a.recordDenialLocked()
 	return false
+}
+
+func (a *ConnectionBudget) recordDenialLocked() {
+	a.wasDenied = true
+	a.pool.isExhausted.Store(true)
 }
 
 // computeMaxUsedBytes returns the pool's use up to which r may grow by growth. It needs the budget's mutex.
@@ -382,6 +395,7 @@ func (r *Reservation) releaseLocked() {
 		r.openCount = nil
 	}
 	r.addLocked(-r.size)
+	r.releaseInputLocked()
 	delete(r.Budget.waitStarts, r)
 	if oversizedGrant := &r.Budget.pool.oversizedGrant; oversizedGrant.Load() == r {
 		oversizedGrant.Store(nil)

@@ -1,6 +1,7 @@
 package grpcapi
 
 import (
+	"context"
 	"net"
 	"runtime"
 	"sync"
@@ -14,7 +15,7 @@ import (
 
 const (
 	// gRPC queues a status for each call that it reads while a write is blocked, without a bound.
-	// Reads therefore stop after maxBlockedInputSize bytes, which hold up to 2,000 calls.
+	// It therefore gets no more after maxBlockedInputSize bytes, which hold up to 2,000 calls.
 	maxBlockedInputSize = 64 << 10
 	blockedInputCost    = 2 << 20
 	// budget.GRPCConnectionCost covers usualBlockedInputSize.
@@ -34,36 +35,45 @@ type connection struct {
 	isWriting  atomic.Bool
 	// blockedInputSize counts the bytes that gRPC has read during the current write.
 	blockedInputSize atomic.Int64
-	// inputMutex orders a charge for those bytes before the end of that write, and guards hasBlockedInput.
+	// inputMutex orders a charge for those bytes before the end of that write, and guards the next two fields.
 	inputMutex      sync.Mutex
 	hasBlockedInput bool
+	// endBlockedWrite, unless it is nil, wakes the reader at the end of the write.
+	endBlockedWrite context.CancelFunc
+
+	// backlog has the input that gRPC has not seen yet. It belongs to the reader.
+	backlog net.Buffers
 }
 
 func (c *connection) Read(buffer []byte) (int, error) {
-	count, err := c.Conn.Read(buffer)
+	count, err := c.readInput(buffer)
 	if entry := c.GetAnonymousEntry(); entry != nil {
 		entry.ChargeInput(int64(count), func(size int64) int64 { return bufferedByteCost * min(size, maxBufferedSize) })
 	}
 	if !c.isWriting.Load() {
 		return count, err
 	}
-	if size := c.blockedInputSize.Add(int64(count)); size > usualBlockedInputSize && !c.chargeBlockedInput(size) {
-		c.writeMutex.Lock() // It waits for the end of the write.
-		defer c.writeMutex.Unlock()
+	if size := c.blockedInputSize.Add(int64(count)); size > usualBlockedInputSize {
+		if write := c.chargeBlockedInput(size); write != nil {
+			c.fillBacklog(write)
+		}
 	}
 	return count, err
 }
 
-// chargeBlockedInput reports whether gRPC may read more during the current write.
-func (c *connection) chargeBlockedInput(size int64) bool {
+// chargeBlockedInput returns nil if gRPC may read more during the current write, and otherwise a context that ends with that write.
+func (c *connection) chargeBlockedInput(size int64) (write context.Context) {
 	c.inputMutex.Lock()
 	defer c.inputMutex.Unlock()
 	if !c.isWriting.Load() {
-		return true
+		return nil
 	}
 	c.hasBlockedInput = true
 	c.Input.BeginClientWait()
-	return c.Input.TryResize(min(size, maxBlockedInputSize)*(blockedInputCost/maxBlockedInputSize)) && size <= maxBlockedInputSize
+	if !c.Input.TryResize(min(size, maxBlockedInputSize)*(blockedInputCost/maxBlockedInputSize)) || size > maxBlockedInputSize {
+		write, c.endBlockedWrite = context.WithCancel(context.Background())
+	}
+	return write
 }
 
 func (c *connection) Write(data []byte) (int, error) {
@@ -82,6 +92,10 @@ func (c *connection) endWrite() {
 	if c.hasBlockedInput {
 		c.hasBlockedInput = false
 		c.Input.Release()
+	}
+	if c.endBlockedWrite != nil {
+		c.endBlockedWrite()
+		c.endBlockedWrite = nil
 	}
 }
 

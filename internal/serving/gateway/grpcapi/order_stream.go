@@ -160,13 +160,12 @@ func (s *orderStream) receiveOrders() error {
 	}
 }
 
-// receiveMessage reserves memory for the message and for one batch, so that a stream
-// that has read a message never waits for another stream's memory.
+// receiveMessage reads a message, and then reserves memory for it and for one batch, so that its
+// batches never wait for another stream's memory.
 func (s *orderStream) receiveMessage(size int, memory *budget.Reservation) error {
-	batchCost := int64(min(batchByteCost*size, maxBatchCost))
-	if cost := int64(budget.RequestByteCost*size) + batchCost; !memory.TryResize(cost) {
+	if !memory.TryReserveMessage(0, int64(size)) {
 		startedAt := time.Now()
-		if err := memory.Resize(s.stream.Context(), cost, 0); err != nil {
+		if err := memory.ReserveInput(s.stream.Context(), int64(size), budget.StreamInputTimeouts); err != nil {
 			return err
 		}
 		s.lag.recordWait(startedAt, time.Now())
@@ -180,7 +179,12 @@ func (s *orderStream) receiveMessage(size int, memory *budget.Reservation) error
 	}
 	defer buffer.Free()
 	memory.EndClientWait()
+	readAt, batchCost := time.Now(), int64(min(batchByteCost*size, maxBatchCost))
+	if err := memory.AcceptMessage(s.stream.Context(), int64(budget.RequestByteCost*size)+batchCost, 0); err != nil {
+		return err
+	}
 	receivedAt, message := time.Now(), buffer.ReadOnlyData()
+	s.lag.recordWait(readAt, receivedAt)
 	orderCount, err := countOrders(message)
 	if err != nil {
 		return convertDecodingError(err)

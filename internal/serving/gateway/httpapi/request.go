@@ -1,7 +1,7 @@
 package httpapi
 
 import (
-	"bytes"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -160,27 +160,45 @@ func getHTTPWindowSize(r *http.Request) int64 {
 // readBody reserves memory before it reads r's body, and refuses a body with too many elements.
 func readBody(w http.ResponseWriter, r *http.Request) (body []byte, err error) {
 	call := budget.GetCall(r.Context())
-	size := int(r.ContentLength)
-	if size < 0 { // Most chunked bodies are small, and should not wait for the memory of the largest.
-		size = MaxSmallBodySize
-	}
-	if err := call.ReserveUnread(size, getHTTPWindowSize(r)); err != nil {
-		return nil, err
-	}
 	if r.ContentLength >= 0 {
-		body = make([]byte, size)
-		_, err = io.ReadFull(r.Body, body)
-	} else if body, err = io.ReadAll(io.LimitReader(r.Body, MaxSmallBodySize)); len(body) == MaxSmallBodySize {
-		if err := call.ReserveUnread(jorvikv1.MaxMessageSize, 0); err != nil {
-			return nil, err
-		}
-		body, err = io.ReadAll(http.MaxBytesReader(w, io.NopCloser(io.MultiReader(bytes.NewReader(body), r.Body)), jorvikv1.MaxMessageSize))
+		body, err = readBodyPart(r, r.Body, nil, int(r.ContentLength))
+	} else {
+		body, err = readChunkedBody(w, r)
 	}
 	if err != nil {
-		return nil, status.Error(codes.InvalidArgument, err.Error())
+		return nil, err
 	}
 	fieldCount, entryCount := countJSONFields(body, r.URL.Path == batchPlacementPath)
 	return body, call.AcceptRequest(len(body)+budget.MetadataEntrySize*entryCount, fieldCount+strings.Count(r.URL.RawQuery, "&"))
+}
+
+// readChunkedBody reserves memory as the body grows, because most chunked bodies are small.
+func readChunkedBody(w http.ResponseWriter, r *http.Request) (body []byte, err error) {
+	const growthFactor = 4
+	reader := http.MaxBytesReader(w, r.Body, jorvikv1.MaxMessageSize)
+	for size := MaxSmallBodySize; ; size = min(growthFactor*size, jorvikv1.MaxMessageSize+1) {
+		if body, err = readBodyPart(r, reader, body, size); len(body) < size {
+			return body, err
+		}
+	}
+}
+
+// readBodyPart returns prefix and the bytes that follow it in reader, up to size in all.
+func readBodyPart(r *http.Request, reader io.Reader, prefix []byte, size int) ([]byte, error) {
+	if err := budget.GetCall(r.Context()).ReserveUnread(size, getHTTPWindowSize(r)); err != nil {
+		return nil, err
+	}
+	// io.ReadFull would give the same error for the end of a chunked body as for its truncation.
+	body := append(make([]byte, 0, size), prefix...)
+	for len(body) < size {
+		count, err := reader.Read(body[len(body):size])
+		if body = body[:len(body)+count]; errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return nil, status.Error(codes.InvalidArgument, err.Error())
+		}
+	}
+	return body, nil
 }
 
 // bufferedBody hands strictJSON the result of readBody without a copy.
