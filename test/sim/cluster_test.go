@@ -188,7 +188,7 @@ func (c *cluster) startServerWith(s *server, prepare func()) {
 		FastLayout: rules.FastLayout, AbandonRate: c.scenario.abandonRate, Backups: c.getBackupSettings(s),
 		Grouping: sales.Grouping, GetExpiry: schema.GetExpiry, GetResidency: schema.GetResidency, SummarizeRows: consistency.SummarizeRows,
 		NewExpirer: func(coordinator *txn.Coordinator, metadata *meta.Client) node.Expirer {
-			return expiry.NewExpirer(process, process.Logger(), coordinator, metadata, c.scenario.maxScanRows)
+			return expiry.NewExpirer(process, process.Logger(), coordinator, metadata, 4<<30, c.scenario.maxScanRows)
 		},
 		Runtime: process, Network: process, FS: process.FS(), Logger: process.Logger(),
 		Engine:       c.newEngine(process),

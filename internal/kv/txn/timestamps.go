@@ -2,6 +2,7 @@ package txn
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
@@ -176,4 +177,5 @@ func (w *worker) failTimestamps(batch timestampBatch, err error) {
 			read.fail(err)
 		}
 	}
+	w.unprovenReads = slices.DeleteFunc(w.unprovenReads, func(read *snapshotRead) bool { return read.hasStarted })
 }

@@ -27,25 +27,26 @@ type Coordinator interface {
 	SetExpiryCursor(keys keyspace.Range, cursor keyspace.Timestamp, done func(error))
 }
 
-// NewExpirer returns the Expirer of a server. If maxScanRows is positive, it shortens pages and batches, so that a
-// simulation reaches their ends.
-func NewExpirer(runtime loop.Runtime, logger *slog.Logger, coordinator *txn.Coordinator, metadata *meta.Client, maxScanRows int) *Expirer {
+// NewExpirer returns the Expirer of a server with memoryBudget bytes. If maxScanRows is positive, it shortens pages and
+// batches, so that a simulation reaches their ends.
+func NewExpirer(runtime loop.Runtime, logger *slog.Logger, coordinator *txn.Coordinator, metadata *meta.Client, memoryBudget int64, maxScanRows int) *Expirer {
 	return &Expirer{
 		runtime: runtime, loop: runtime.NewLoop("expiry"), logger: logger, coordinator: coordinator, maxScanRows: maxScanRows,
-		tracker: &restore.Tracker{Coordinator: coordinator, Metadata: metadata}, shards: map[keyspace.Range]*shardExpiry{},
+		tracker: &restore.Tracker{Coordinator: coordinator, Metadata: metadata}, shards: map[keyspace.Range]*shardExpiry{}, memoryBudget: memoryBudget,
 	}
 }
 
 // Expirer runs a shardExpiry for each order shard that its server leads, and that has pending
 // holds. Leading only divides the work: it uses ordinary reads and transactions. Its loop owns it.
 type Expirer struct {
-	runtime     loop.Runtime
-	loop        loop.Loop
-	coordinator Coordinator
-	tracker     *restore.Tracker
-	maxScanRows int
-	logger      *slog.Logger
-	shards      map[keyspace.Range]*shardExpiry
+	runtime      loop.Runtime
+	loop         loop.Loop
+	coordinator  Coordinator
+	tracker      *restore.Tracker
+	memoryBudget int64
+	maxScanRows  int
+	logger       *slog.Logger
+	shards       map[keyspace.Range]*shardExpiry
 	// isOpen is set once no restore can write below a cursor any more.
 	isOpen bool
 	// Holds that were placed by suspendedTS do not expire. It is the restored backup's snapshot until

@@ -51,7 +51,7 @@ func (h heldOrderStore) SetExpiryCursor(_ keyspace.Range, cursor keyspace.Timest
 
 func newOpenExpirer(simulator *simenv.Simulator, coordinator Coordinator) *Expirer {
 	runtime := simulator.AddHost("server").Start()
-	return &Expirer{runtime: runtime, loop: runtime.NewLoop("expiry"), coordinator: coordinator, isOpen: true, shards: map[keyspace.Range]*shardExpiry{}}
+	return &Expirer{runtime: runtime, loop: runtime.NewLoop("expiry"), coordinator: coordinator, isOpen: true, shards: map[keyspace.Range]*shardExpiry{}, memoryBudget: 4 << 30}
 }
 
 func (heldOrderStore) Submit([]txn.Transaction) {}

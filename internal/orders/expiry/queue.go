@@ -30,8 +30,6 @@ const (
 	// That sustains the rate while an expiry takes up to 320 ms.
 	expiryBatchInterval  = 10 * time.Millisecond
 	maxOpenExpiryBatches = 32
-	// One unfinished key retains the memory of its batch. maxRetainedExpiryBatches outlasts a deferred increment at the full rate.
-	maxRetainedExpiryBatches = 128
 	// expiryRetryDelay lets other holds pass one whose shard or key is unavailable.
 	expiryRetryDelay = 500 << keyspace.LogicalBits
 )
@@ -47,7 +45,7 @@ var (
 	})
 )
 
-// expiryQueue holds the keys of orders by the time at which they are tried.
+// expiryQueue holds the queue keys of orders (appendQueueKey) by the time at which they are tried.
 type expiryQueue struct {
 	// slots is sorted by dueAt.
 	slots []*expirySlot
@@ -63,14 +61,15 @@ type expiryQueue struct {
 // expiryUsage counts the keys of open batches.
 type expiryUsage struct {
 	// openKeyCount excludes those whose transaction has finished.
-	openKeyCount     atomic.Int64
-	retainedKeyCount int
+	openKeyCount atomic.Int64
+	// retainedCost is the memory of the open batches, which one unfinished key retains.
+	retainedCost int64
 	// queuedBytes counts the keys that are in no batch yet.
 	queuedBytes int
 }
 
-func (u *expiryUsage) hasCapacity(batchSize int) bool {
-	return int(u.openKeyCount.Load()) < maxOpenExpiryBatches*batchSize && u.retainedKeyCount < maxRetainedExpiryBatches*batchSize
+func (u *expiryUsage) hasCapacity(batchSize int, maxCost int64) bool {
+	return int(u.openKeyCount.Load()) < maxOpenExpiryBatches*batchSize && u.retainedCost < maxCost
 }
 
 // expirySlot stays queued until all its keys are finished, and so holds back the cursor.
@@ -136,11 +135,12 @@ func (e *shardExpiry) startDueBatches(usage *expiryUsage) {
 	share := float64(e.keys.End-e.keys.Start) / float64(schema.TableOrder.Range().End-schema.TableOrder.Range().Start)
 	rate, now := max(share*tableExpiryRate, minShardExpiryRate), e.runtime.Now()
 	batchSize, dueBy := e.limitScanRows(int(rate*expiryBatchInterval.Seconds())), e.estimateTimestamp(now-e.tickedAt)
-	for index := 0; index < len(e.slots) && e.slots[index].dueAt <= dueBy && e.nextBatchAt <= now && usage.hasCapacity(batchSize); {
+	maxCost := e.getMaxRetainedCost()
+	for index := 0; index < len(e.slots) && e.slots[index].dueAt <= dueBy && e.nextBatchAt <= now && usage.hasCapacity(batchSize, maxCost); {
 		if slot := e.slots[index]; len(slot.keys) == 0 || slot.usage != usage {
 			index++
 		} else {
-			e.nextBatchAt += time.Duration(float64(e.startBatch(slot, batchSize)) / rate * float64(time.Second))
+			e.nextBatchAt += time.Duration(float64(e.startBatch(slot, batchSize, maxCost/batchShare)) / rate * float64(time.Second))
 		}
 	}
 }
@@ -151,30 +151,32 @@ type expiryBatch struct {
 	slot     *expirySlot
 	keys     [][]byte
 	expiries []orderExpiry
+	cost     int64
 	// openCount counts the unfinished transactions.
 	openCount atomic.Int64
 }
 
 // orderExpiry is the txn.Handler of one order.
 type orderExpiry struct {
-	batch  *expiryBatch
-	key    []byte
-	expiry keyspace.Timestamp
+	batch    *expiryBatch
+	queueKey []byte
+	expiry   keyspace.Timestamp
 }
 
-// startBatch returns the number of keys that it has taken from slot.
-func (e *shardExpiry) startBatch(slot *expirySlot, maxKeyCount int) int {
+// startBatch returns the number of keys that it has taken from slot, which is at least one.
+func (e *shardExpiry) startBatch(slot *expirySlot, maxKeyCount int, maxCost int64) int {
 	slot.purge()
 	b, reader := &expiryBatch{shardExpiry: e, slot: slot}, wire.NewReader(slot.keys)
-	for reader.Len() > 0 && len(b.keys) < maxKeyCount {
-		key := reader.Bytes()
-		b.keys, slot.usage.queuedBytes = append(b.keys, key), slot.usage.queuedBytes-len(key)
+	for reader.Len() > 0 && len(b.keys) < maxKeyCount && b.cost <= maxCost {
+		queueKey := reader.Bytes()
+		key, cost := splitQueueKey(queueKey)
+		b.keys, b.expiries, b.cost = append(b.keys, key), append(b.expiries, orderExpiry{queueKey: queueKey}), b.cost+cost
+		slot.usage.queuedBytes -= len(queueKey)
 	}
 	slot.keys = reader.Rest()
 	slot.openBatchCount++
 	slot.usage.openKeyCount.Add(int64(len(b.keys)))
-	slot.usage.retainedKeyCount += len(b.keys)
-	b.expiries = make([]orderExpiry, len(b.keys))
+	slot.usage.retainedCost += b.cost
 	e.coordinator.Read(0, b.keys, postResult(e, b.submitExpiries))
 	return len(b.keys)
 }
@@ -184,9 +186,9 @@ func (e *shardExpiry) startBatch(slot *expirySlot, maxKeyCount int) int {
 func (b *expiryBatch) submitExpiries(read txn.ReadResult) {
 	transactions := make([]txn.Transaction, 0, len(b.keys))
 	keys, mutations, buffer := schema.Arena{Buffer: b.spareKeys[:0]}, b.spareMutations[:0], &schema.OrderBuffer{OmitsMetadata: true}
-	for index, key := range b.keys {
+	for index := range b.keys {
 		handler := &b.expiries[index]
-		if handler.batch, handler.key = b, key; read.Err != nil {
+		if handler.batch = b; read.Err != nil {
 			handler.enqueueRetry()
 			continue
 		}
@@ -242,14 +244,14 @@ func (o *orderExpiry) enqueueRetry() {
 	pathExpiryRetried.Record()
 	b := o.batch
 	if b.retries.queuedBytes < maxRetryKeyBytes/2 { // The other half lets the reload advance.
-		b.enqueue(o.key, b.slot.minExpiry, b.now+expiryRetryDelay, &b.retries)
+		b.enqueue(o.queueKey, b.slot.minExpiry, b.now+expiryRetryDelay, &b.retries)
 	} else {
 		b.minDroppedExpiry = min(cmp.Or(b.minDroppedExpiry, math.MaxUint64), b.slot.minExpiry)
 	}
 }
 
 func (b *expiryBatch) finish() {
-	b.slot.usage.retainedKeyCount -= len(b.keys)
+	b.slot.usage.retainedCost -= b.cost
 	if b.slot.openBatchCount--; b.slot.openBatchCount == 0 && len(b.slot.keys) == 0 {
 		b.slots = slices.DeleteFunc(b.slots, func(slot *expirySlot) bool { return slot == b.slot })
 	}

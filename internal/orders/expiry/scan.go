@@ -252,14 +252,16 @@ func (e *shardExpiry) scanPage(scan *expiryScan, part *scanPart, usage *expiryUs
 		if part.isWaiting = false; page.Err != nil {
 			return
 		}
+		var queueKey []byte
 		for _, row := range page.Rows {
+			queueKey = appendQueueKey(queueKey[:0], row)
 			switch expiry, isHeld := schema.GetExpiry(row.Key, row.Value, row.CommitTS); {
 			case !isHeld:
-				e.removeFinished(row.Key, expiry)
+				e.removeFinished(queueKey, expiry)
 			case e.suspendedTS != 0 && schema.GetPlacementTS(row) <= e.suspendedTS:
 				e.minSuspendedExpiry = min(cmp.Or(e.minSuspendedExpiry, expiry), expiry)
 			case expiry <= e.horizon || scan == &e.reload: // The horizon may have been lowered since the request.
-				e.enqueue(row.Key, expiry, max(expiry, e.now), usage)
+				e.enqueue(queueKey, expiry, max(expiry, e.now), usage)
 			}
 		}
 		e.lowerHorizon()

@@ -3,6 +3,7 @@ package query
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -164,4 +165,29 @@ func TestSlowRefreshesMakeNoCallWaitWithinTheLimit(t *testing.T) {
 			c.RunFor(3 * time.Millisecond)
 		}
 	}
+}
+
+func TestReadsForWhichNoCallWaitsAreBounded(t *testing.T) {
+	c := newSteadyStore()
+	var itemIDs []string
+	for index := range 3 * jorvikv1.MaxBatchSize {
+		itemIDs = append(itemIDs, fmt.Sprint("item", index))
+	}
+	countUncached := func() (count int) {
+		for part := range slices.Chunk(itemIDs, jorvikv1.MaxBatchSize) {
+			count += len(c.readCached(t, part...))
+		}
+		return count
+	}
+	require.Equal(t, len(itemIDs), countUncached())
+	require.Equal(t, jorvikv1.MaxBatchSize, c.readCount)
+
+	isAnswered := false
+	c.service.GetRecentItem(&jorvikv1.GetItemRequest{ItemId: itemIDs[len(itemIDs)-1], MaxStalenessMs: testStalenessMs},
+		func(_ *jorvikv1.Item, _ time.Duration, err error) { isAnswered = err == nil })
+	c.RunFor(40 * time.Millisecond)
+	require.True(t, isAnswered, "a call that waits")
+	require.Equal(t, 2*jorvikv1.MaxBatchSize-1, countUncached())
+	c.RunFor(40 * time.Millisecond)
+	require.Equal(t, jorvikv1.MaxBatchSize-1, countUncached())
 }

@@ -21,13 +21,16 @@ const (
 	itemCachePartitionCount = 64
 	maxItemsPerPartition    = 1 << 10
 	recentEntryCount        = 1 << 16
+	// maxBackgroundReadCount bounds the reads for which no call waits, and so none has reserved memory. It covers the largest call.
+	maxBackgroundReadCount = jorvikv1.MaxBatchSize
 )
 
 // itemCache serves reads that allow staleness. It has at most one read and maxOpenRefreshCount refreshes of an item in
 // progress, so the servers' load does not grow with the number of callers.
 type itemCache struct {
-	partitions [itemCachePartitionCount]itemCachePartition
-	refreshes  refreshSchedule
+	partitions          [itemCachePartitionCount]itemCachePartition
+	refreshes           refreshSchedule
+	backgroundReadCount atomic.Int64
 	// recentEntries is a direct-mapped cache of the partitions' maps, whose addresses a batch can prefetch.
 	recentEntries [recentEntryCount]atomic.Pointer[cachedItem]
 }
@@ -35,6 +38,8 @@ type itemCache struct {
 type itemCachePartition struct {
 	mutex   sync.Mutex
 	entries map[string]*cachedItem
+	// keptCount is the number of entries that the last eviction has left.
+	keptCount int
 }
 
 // itemResult is an item, or the NOT_FOUND of an absent one, at a snapshot that was requested at requestedAt.
@@ -110,13 +115,24 @@ func (r *Reader) lookUpItem(itemID string, hash uint64, now loop.Instant, stalen
 		}
 	}
 	// A read from half of the limit on keeps later callers from waiting.
-	startsRead := !entry.isReading && (!latest.isSet() || age > staleness/2 && !entry.isRefreshedWithin(staleness))
+	needsRead := !entry.isReading && (!latest.isSet() || age > staleness/2 && !entry.isRefreshedWithin(staleness))
+	isBackground := needsRead && len(entry.waiters) == 0
+	startsRead := needsRead && (!isBackground || r.items.admitBackgroundRead())
 	entry.isReading = entry.isReading || startsRead
 	partition.mutex.Unlock()
 	if startsRead {
-		r.readItem(entry)
+		r.readItem(entry, isBackground)
 	}
 	return latest
+}
+
+// admitBackgroundRead counts a read until readItem has its result, unless there are too many. A later call then starts it.
+func (c *itemCache) admitBackgroundRead() bool {
+	if c.backgroundReadCount.Add(1) <= maxBackgroundReadCount {
+		return true
+	}
+	c.backgroundReadCount.Add(-1)
+	return false
 }
 
 // prefetchItems overlaps the cache misses of a group's lookups and of its response, and sets the hash of each ID.
@@ -149,8 +165,9 @@ func (p *itemCachePartition) getEntry(itemID string) *cachedItem {
 	}
 	if p.entries == nil {
 		p.entries = map[string]*cachedItem{}
-	} else if len(p.entries) >= maxItemsPerPartition {
+	} else if len(p.entries) >= max(maxItemsPerPartition, 2*p.keptCount) { // Entries that are being read stay, so each pass must pay for itself.
 		p.evictEntries()
+		p.keptCount = len(p.entries)
 	}
 	entry = &cachedItem{partition: p, itemID: strings.Clone(itemID)}
 	p.entries[entry.itemID] = entry
@@ -193,19 +210,22 @@ func (c *cachedItem) stopRefreshes() {
 // replaceRefresh ends a refresh that has no result, and reads the item in the ordinary way instead.
 func (r *Reader) replaceRefresh(entry *cachedItem) {
 	entry.partition.mutex.Lock()
-	wasReading := entry.isReading
-	entry.isReading, entry.isScheduled = true, false
+	startsRead := !entry.isReading && r.items.admitBackgroundRead()
+	entry.isReading, entry.isScheduled = entry.isReading || startsRead, false
 	entry.openRefreshCount--
 	entry.partition.mutex.Unlock()
-	if !wasReading {
-		r.readItem(entry)
+	if startsRead {
+		r.readItem(entry, true)
 	}
 }
 
 // readItem reads an entry whose isReading the caller has set, at a fresh snapshot.
-func (r *Reader) readItem(entry *cachedItem) {
+func (r *Reader) readItem(entry *cachedItem, isBackground bool) {
 	result, request := itemResult{requestedAt: loop.GetInstant(r.Runtime)}, &jorvikv1.ReadSnapshotRequest{ItemIds: []string{entry.itemID}}
 	r.readValidSnapshot(request, func(snapshot *jorvikv1.ReadSnapshotResponse, err error) {
+		if isBackground {
+			r.items.backgroundReadCount.Add(-1)
+		}
 		if result.err = err; len(snapshot.GetItems()) > 0 {
 			result.item = snapshot.Items[0]
 		} else if err == nil {
@@ -248,7 +268,7 @@ func (r *Reader) storeResult(entry *cachedItem, result itemResult, startedAt loo
 	dueAt, isDue = entry.demand.getRefreshTime(), entry.isScheduled
 	entry.partition.mutex.Unlock()
 	if len(remaining) > 0 && !isStillReading {
-		r.readItem(entry)
+		r.readItem(entry, false)
 	}
 	for _, waiter := range answered {
 		waiter.done(result)

@@ -15,8 +15,10 @@ func estimateReadCost[Request any](request Request) int64 {
 	switch request := any(request).(type) {
 	case *jorvikv1.PlaceOrderRequest, *jorvikv1.BatchPlaceOrdersRequest:
 		return 0
-	case *jorvikv1.GetOrderRequest, *jorvikv1.CaptureOrderRequest, *jorvikv1.CancelOrderRequest, *jorvikv1.ExtendHoldRequest, jorvikv1.ReturnRequest:
+	case *jorvikv1.GetOrderRequest, *jorvikv1.CaptureOrderRequest, *jorvikv1.CancelOrderRequest, *jorvikv1.ExtendHoldRequest:
 		return budget.StoredOrderCost
+	case jorvikv1.ReturnRequest:
+		return budget.StoredOrderCost + estimateLedgerCost(request.GetReturnedLines())
 	case order.BatchRequest:
 		if request.GetIncludeOrders() {
 			return budget.StoredOrderCost * int64(len(request.GetOrderIds()))
@@ -44,4 +46,15 @@ func estimateReadCost[Request any](request Request) int64 {
 		return budget.ReportCost
 	}
 	return 0
+}
+
+// estimateLedgerCost is for the entry of a release or a refund. It has every line, and is copied for each item, the order and the shopper.
+func estimateLedgerCost(lines []*jorvikv1.ReturnedLine) int64 {
+	const maxHeadSize, lineOverhead = 1 << 10, 3
+	lines = lines[:min(len(lines), jorvikv1.MaxLineCount)]
+	entrySize := maxHeadSize
+	for _, line := range lines {
+		entrySize += lineOverhead + line.SizeVT()
+	}
+	return int64(budget.RequestByteCost * entrySize * (len(lines) + 2))
 }

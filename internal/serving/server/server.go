@@ -136,7 +136,7 @@ func Run(ctx context.Context, config Config) error {
 		Backups:  &continuous.Settings{CoreCount: goruntime.GOMAXPROCS(0)},
 		Grouping: sales.Grouping, GetExpiry: schema.GetExpiry, GetResidency: schema.GetResidency, ResidentBudget: residentBudget,
 		NewExpirer: func(coordinator *txn.Coordinator, metadata *meta.Client) node.Expirer {
-			return expiry.NewExpirer(runtime, config.Logger, coordinator, metadata, 0)
+			return expiry.NewExpirer(runtime, config.Logger, coordinator, metadata, int64(config.MemoryBudget), 0)
 		},
 		Runtime: runtime, Network: network, FS: directory.FS, Engine: engine, Directory: config.DataDirectory,
 		GetStoreDelay: storeFS.GetDelay, CPUClock: monitor.NewProcessCPUClock(),

@@ -51,6 +51,7 @@ func (s *Server) newTranscoder() http.Handler {
 		runtime.WithIncomingHeaderMatcher(func(string) (string, bool) { return "", false }),
 		runtime.WithOutgoingHeaderMatcher(func(key string) (string, bool) { return key, key == CacheControlKey }),
 		runtime.WithWriteContentLength(),
+		runtime.WithForwardResponseRewriter(wrapLongResponse),
 		runtime.WithMetadata(recordMethod),
 		runtime.WithErrorHandler(handleCallError),
 		runtime.WithRoutingErrorHandler(handleRoutingError),
@@ -86,7 +87,7 @@ func (s *Server) serveCall(w http.ResponseWriter, r *http.Request, transcoder ht
 		s.servePlacement(w, r, body)
 	default:
 		r.Body = bufferedBody{http.NoBody, body}
-		var result callResult
+		result := callResult{writer: w}
 		transcoder.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callResultKey{}, &result)))
 		if result.method != "" {
 			budget.GetCall(r.Context()).CountCall(result.method, result.code)
@@ -98,6 +99,8 @@ func (s *Server) serveCall(w http.ResponseWriter, r *http.Request, transcoder ht
 type callResult struct {
 	method string
 	code   codes.Code
+	// writer receives a longResponse.
+	writer io.Writer
 }
 
 type callResultKey struct{}
@@ -131,10 +134,18 @@ func (m *strictJSON) NewDecoder(body io.Reader) runtime.Decoder {
 }
 
 func (m *strictJSON) Marshal(message any) ([]byte, error) {
-	if batch, isBatch := message.(*jorvikv1.BatchPlaceOrdersResponse); isBatch {
-		return encodeBatchResponse(batch)
+	switch message := message.(type) {
+	case *jorvikv1.BatchPlaceOrdersResponse:
+		return encodeBatchResponse(message)
+	case longResponse:
+		rest, err := message.writeList()
+		if err != nil {
+			panic(http.ErrAbortHandler) // The status may have been sent, so only a reset can report the failure.
+		}
+		return rest, nil
+	default:
+		return m.JSONPb.Marshal(message)
 	}
-	return m.JSONPb.Marshal(message)
 }
 
 // strictQueryParser refuses unknown and empty parameters, so that a misspelt filter
