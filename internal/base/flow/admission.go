@@ -9,10 +9,10 @@ const (
 	burstTimeout = time.Second
 	// stallTimeout outlasts a failover.
 	stallTimeout = 2 * time.Second
-	// maxQueuedKeys bounds the queues of each Priority together.
-	maxQueuedKeys = 5 << 16
-	// keyQueueShare leaves room for the transactions that avoid the contended keys.
-	keyQueueShare = maxQueuedKeys * 7 / 8
+	// maxQueuedKeys bounds the queues of each Priority together. The fastest loop starts as many within burstTimeout.
+	maxQueuedKeys = 1 << 20
+	// keyQueueShare leaves room, and memory, for the transactions that avoid the contended keys.
+	keyQueueShare = 280 << 10
 	// contestedLaneKeys is what an overloading caller may queue at a window for which others wait too.
 	contestedLaneKeys = 8 * laneQuantum
 	// prefetchDistance is how far a queue looks ahead. Its transactions have long left the CPU cache.
@@ -40,6 +40,9 @@ type Transaction interface {
 	// FindClosedWindow returns a Window that the transaction needs and that is not
 	// in StateOpen, or nil.
 	FindClosedWindow(Priority) *Window
+	// RecordTurn reports that the transaction has reached the head of the queue of an open Window. FindClosedWindow may then
+	// ignore that it is full again. Under an overload, many windows are hardly ever open at once.
+	RecordTurn(*Window)
 	// GetCaller may return nil.
 	GetCaller() *Caller
 	// IsSheddable allows a refusal as soon as a needed Window is in an outage.
@@ -197,7 +200,7 @@ func (a *Admission) pollQueue(now time.Duration, q *queue) {
 	for q.entries.count > 0 {
 		first, state := q.entries.getFirst(), q.window.GetState(now, q.priority)
 		isLate := now-first.submittedAt > a.getTimeout(now, first, q.window, q.priority, state) && (!q.window.MayExhaust || !first.HasFailed())
-		if isLate || q.isSheddable && q.window.IsInOutage(now, first.submittedAt) {
+		if isLate || q.window.IsInOutage(now, first.submittedAt) && a.shouldShed(q) {
 			a.removeFirst(q)
 			q.refuse(now, first, state)
 			continue
@@ -206,6 +209,9 @@ func (a *Admission) pollQueue(now time.Duration, q *queue) {
 		if state != StateOpen && !q.window.isSuspect && !first.HasFailed() {
 			return
 		}
+		if state == StateOpen {
+			first.RecordTurn(q.window)
+		}
 		next := findQueue(now, first.Transaction, q.priority, q.window.MayExhaust)
 		if next == q.queueID {
 			return
@@ -213,6 +219,12 @@ func (a *Admission) pollQueue(now time.Duration, q *queue) {
 		a.removeFirst(q)
 		a.dispatch(now, first, next)
 	}
+}
+
+// shouldShed takes a queue whose window is in an outage. Each waiter holds a call or a batch that work for other shards needs.
+// PriorityLow is exempt, because its callers limit their rows.
+func (a *Admission) shouldShed(q *queue) bool {
+	return q.isSheddable || q.priority != PriorityLow && a.queuedKeyCounts[q.priority] > MaxOutageWeight
 }
 
 func (a *Admission) removeFirst(q *queue) {

@@ -70,6 +70,8 @@ func (*request) IsSheddable() bool { return false }
 
 func (*request) Prefetch() {}
 
+func (*request) RecordTurn(*Window) {}
+
 func (r *request) HasFailed() bool { return r.hasFailed }
 
 func (r *request) Start() {
@@ -164,7 +166,7 @@ func TestInboxTakesABurstAndStaysShortUnderOverload(t *testing.T) {
 		}
 		return wait, refusedCount
 	}
-	wait, refusedCount := runTurns(time.Second, 4*maxTurnKeys)
+	wait, refusedCount := runTurns(2*burstTimeout, 4*maxTurnKeys)
 	require.Positive(t, refusedCount)
 	require.Less(t, wait, slowLatency, "wait under overload")
 
@@ -339,4 +341,37 @@ func TestWindowDoesNotCountTheRoundTripsAsBacklog(t *testing.T) {
 		require.InEpsilon(t, int((transitTime+Horizon)/answerInterval), window.getPriorityLimit(duration, PriorityHigh), 0.1)
 		require.InEpsilon(t, int((transitTime+Horizon/2)/answerInterval), window.getPriorityLimit(duration, PriorityLow), 0.1)
 	}
+}
+
+func TestFewTransactionsWaitForAShardInAnOutage(t *testing.T) {
+	const keyCount, submittedCount = 4, 1000
+	now, admission, window := stallTimeout, Admission{Timeout: TransactionTimeout}, &Window{Floor: ShardFloor}
+	window.Suspect(0)
+	order, importedRow := &request{window: window, now: &now}, &request{window: window, now: &now}
+	for range submittedCount {
+		admission.Submit(now, order, keyCount, PriorityHigh)
+		admission.Submit(now, importedRow, keyCount, PriorityLow)
+	}
+	admission.Poll(now + SilenceTimeout/2)
+	require.Zero(t, order.refusedCount, "an old suspicion needs a new silence")
+	now += SilenceTimeout
+	admission.Poll(now)
+	require.Equal(t, []int{submittedCount - MaxOutageWeight/keyCount, 0}, []int{order.refusedCount, importedRow.refusedCount})
+	window.ClearSuspicion()
+	admission.Poll(now)
+	require.Equal(t, MaxOutageWeight/keyCount, order.startedCount)
+}
+
+// A loop starts up to a million keys a second.
+func TestBurstOfASecondAtTheHighestRateQueues(t *testing.T) {
+	const keysPerSecond, keyCount = 1_000_000, 10
+	var now time.Duration
+	admission, inbox := Admission{Timeout: TransactionTimeout}, Inbox{Shares: new(InboxShares)}
+	submitted := &request{window: &Window{}, now: &now}
+	for range keysPerSecond / keyCount {
+		admission.Submit(now, submitted, keyCount, PriorityHigh)
+	}
+	require.Zero(t, submitted.refusedCount)
+	inbox.Reserve(nil, keysPerSecond)
+	require.Equal(t, StateOpen, inbox.GetState())
 }

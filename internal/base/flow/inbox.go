@@ -11,6 +11,8 @@ const (
 	maxTurnKeys = 4096
 	// An overloaded Inbox holds only enough to keep its loop busy.
 	overloadedInboxKeys = 4 * maxTurnKeys
+	// InboxTimeout refuses the rest of a burst that a slow loop has accepted, so that every call ends in time.
+	InboxTimeout = 3 * burstTimeout
 )
 
 // Inbox holds the transactions that a coordinator loop has had no time for. They yield

@@ -38,8 +38,8 @@ const (
 	// of older ones would answer none of the transactions that have queued since.
 	maxKeyStartInterval = 50 * time.Millisecond
 
-	// MaxOutageWeight bounds the reads and lookups of a coordinator loop that wait for shards in an outage. Each
-	// call weighs as much as it has keys. More would hold memory that calls of other shards need.
+	// MaxOutageWeight bounds the reads and lookups of a coordinator loop that wait for shards in an outage, and likewise its transactions.
+	// Each call weighs as much as it has keys. More would hold memory that calls of other shards need.
 	MaxOutageWeight = 64
 )
 

@@ -30,7 +30,8 @@ type admission struct {
 	reservations []*flow.Window
 	scans        flow.ScanLimiter
 	activeCount  int
-	readKeyCount int
+	// The reads that precede writes have their own count, so other reads never get a write refused.
+	readKeyCount, writerReadKeyCount int
 	// urgentScanRowCount is the row limits of urgent scans, which flow.ScanLimiter does not
 	// bound. They are not part of readKeyCount, or idle watches would get other reads refused.
 	urgentScanRowCount int
@@ -91,6 +92,10 @@ func (w *worker) admit(t *transaction, enqueuedAt time.Duration) {
 	}
 	t.worker, t.submittedAt, t.timedUntil = w, w.now, getStageTick(min(enqueuedAt, w.now))
 	t.timeStage(StageInbox, noKey)
+	if w.now-enqueuedAt > flow.InboxTimeout {
+		t.Refuse(flow.StateOverloaded)
+		return
+	}
 	w.queues.Submit(w.now, t, len(t.keys), priority)
 }
 
@@ -125,15 +130,18 @@ func (w *worker) admitUrgentScan(read *snapshotRead, done func(ReadResult)) {
 }
 
 func (w *worker) admitRead(read *snapshotRead, keyCount int, done func(ReadResult)) {
+	if read.openKeyCount = &w.readKeyCount; read.precedesWrite {
+		read.openKeyCount = &w.writerReadKeyCount
+	}
 	// The readiness probe has no keys.
-	if keyCount > 0 && w.readKeyCount >= flow.MaxReadKeys {
+	if keyCount > 0 && *read.openKeyCount >= flow.MaxReadKeys {
 		done(ReadResult{Err: errTooManyReads})
 		return
 	}
-	read.worker, read.chargedKeyCount = w, keyCount+1
-	w.readKeyCount += read.chargedKeyCount
+	read.chargedKeyCount = keyCount + 1
+	*read.openKeyCount += read.chargedKeyCount
 	read.done = func(result ReadResult) {
-		w.readKeyCount -= read.chargedKeyCount
+		*read.openKeyCount -= read.chargedKeyCount
 		done(result)
 	}
 	w.queueRead(read)
@@ -172,7 +180,9 @@ func (t *transaction) FindClosedWindow(priority flow.Priority) (closed *flow.Win
 			t.keyWindow = window
 			examineWindow(window, i)
 		}
-		examineWindow(w.router.GetShardWindow(t.keys[i].position), i)
+		if window := w.router.GetShardWindow(t.keys[i].position); !t.keys[i].hasHadTurn || window.IsSuspect() {
+			examineWindow(window, i)
+		}
 	}
 	if closed != nil && closed.IsSuspect() {
 		pathStalled.Record()
@@ -185,6 +195,18 @@ func (t *transaction) findKeyWindow(index int) *flow.Window {
 		return nil
 	}
 	return t.worker.router.FindKeyWindow(t.getKey(index))
+}
+
+// RecordTurn implements flow.Transaction. A usual order soon finds its few windows open, and never exceeds one.
+func (t *transaction) RecordTurn(window *flow.Window) {
+	if len(t.keys) <= 2*inlineKeyCount {
+		return
+	}
+	for i := range t.keys {
+		if t.worker.router.GetShardWindow(t.keys[i].position) == window {
+			t.keys[i].hasHadTurn = true
+		}
+	}
 }
 
 // GetCaller implements flow.Transaction.

@@ -26,6 +26,8 @@ type keySummary struct {
 	bodyEnd               uint32
 	kind                  kv.MutationKind
 	mayExhaust, isAwaited bool
+	// hasHadTurn is set once the transaction has passed the queue of the key's shard.
+	hasHadTurn bool
 }
 
 // measureBodies returns about the size that encode appends, and not less for a placement.

@@ -55,3 +55,17 @@ func TestReadsOfASilentShardLeaveRoomForOthers(t *testing.T) {
 	c.RunFor(time.Second)
 	require.NoError(t, c.read(0, stockKey).Err)
 }
+
+func TestReadsAtTheirLimitGetNoReadOfAWriteRefused(t *testing.T) {
+	c := newStockedCluster(t, simenv.Config{}, 1)
+	c.disconnectPrimaryShard()
+	keys := slices.Repeat([][]byte{makeKey(primaryTable, "order")}, flow.MaxReadKeys)
+	for range 2 { // One for each loop.
+		c.coordinator.Read(0, keys, func(txn.ReadResult) {})
+	}
+	require.ErrorIs(t, c.read(0, stockKey).Err, txn.ErrOverloaded)
+	var result *txn.ReadResult
+	c.coordinator.ReadForWrite(0, [][]byte{stockKey}, func(actual txn.ReadResult) { result = &actual })
+	c.waitUntil(func() bool { return result != nil })
+	require.NoError(t, result.Err)
+}

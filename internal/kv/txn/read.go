@@ -24,11 +24,11 @@ type snapshotRead struct {
 	// missingRows counts the keys that have no answer yet.
 	missingRows int
 	done        func(ReadResult)
-	// chargedKeyCount is the read's part of worker.readKeyCount.
-	worker          *worker
-	chargedKeyCount int
-	sheddingGroup   router.SheddingGroup
-	hasStarted      bool
+	// chargedKeyCount is the read's part of openKeyCount, which belongs to its worker.
+	openKeyCount              *int
+	chargedKeyCount           int
+	sheddingGroup             router.SheddingGroup
+	hasStarted, precedesWrite bool
 	// readTS is the snapshot of the commands, at which the rows are those of result.SnapshotTS.
 	readTS keyspace.Timestamp
 	// nextReceivers links, for each key, the later reads that share its reply. It is nil if there are none.
@@ -48,8 +48,17 @@ type readState struct {
 // Read returns the rows of keys at snapshotTS, or at a fresh snapshot if that is
 // zero.
 func (c *Coordinator) Read(snapshotTS keyspace.Timestamp, keys [][]byte, done func(ReadResult)) {
-	read := &snapshotRead{keys: keys, sheddingGroup: router.SheddingGroup{Weight: len(keys)}, result: ReadResult{SnapshotTS: snapshotTS}}
-	c.dispatch(func(w *worker) { w.admitRead(read, len(keys), done) })
+	c.startKeyRead(&snapshotRead{keys: keys, result: ReadResult{SnapshotTS: snapshotTS}}, done)
+}
+
+// ReadForWrite is Read for the rows that a write depends on. It has its own limit.
+func (c *Coordinator) ReadForWrite(snapshotTS keyspace.Timestamp, keys [][]byte, done func(ReadResult)) {
+	c.startKeyRead(&snapshotRead{keys: keys, result: ReadResult{SnapshotTS: snapshotTS}, precedesWrite: true}, done)
+}
+
+func (c *Coordinator) startKeyRead(read *snapshotRead, done func(ReadResult)) {
+	read.sheddingGroup.Weight = len(read.keys)
+	c.dispatch(func(w *worker) { w.admitRead(read, len(read.keys), done) })
 }
 
 // Scan returns the next rows of a key range from one shard.
@@ -189,7 +198,7 @@ func (r *snapshotRead) HandleReply(index int, reply *kv.Reply) {
 		read := receiver.read
 		read.result.Rows[receiver.index] = row
 		read.chargedKeyCount--
-		read.worker.readKeyCount--
+		*read.openKeyCount--
 		if err != nil {
 			read.result.Err = err
 		}

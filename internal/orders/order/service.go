@@ -1,7 +1,9 @@
 package order
 
 import (
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/loop"
+	"github.com/jorvik-market/jorvik/internal/kv/txn"
 	"github.com/jorvik-market/jorvik/internal/orders/apierror"
 	"github.com/jorvik-market/jorvik/internal/orders/feed"
 	"github.com/jorvik-market/jorvik/internal/orders/query"
@@ -49,6 +51,14 @@ type Coordinator interface {
 	write.Coordinator
 	query.Coordinator
 	restore.Coordinator
+	ReadForWrite(snapshotTS keyspace.Timestamp, keys [][]byte, done func(txn.ReadResult))
+}
+
+// writerCoordinator keeps the reads of writes apart from those of readers.
+type writerCoordinator struct{ Coordinator }
+
+func (c writerCoordinator) Read(snapshotTS keyspace.Timestamp, keys [][]byte, done func(txn.ReadResult)) {
+	c.ReadForWrite(snapshotTS, keys, done)
 }
 
 // Metadata is the part of *meta.Client that the service uses.
@@ -83,9 +93,9 @@ type Service struct {
 func NewService(config Config) *Service {
 	runtime, coordinator, metadata := config.Runtime, config.Coordinator, config.Metadata
 	sharedLoop := runtime.NewLoop("order")
-	tracker := &restore.Tracker{Coordinator: coordinator, Metadata: metadata}
+	tracker := &restore.Tracker{Coordinator: writerCoordinator{coordinator}, Metadata: metadata}
 	reader := &query.Reader{Config: query.Config{Runtime: runtime, Loop: sharedLoop, Coordinator: coordinator, Metadata: metadata}}
-	writer := write.NewWriter(write.Config{Runtime: runtime, Loop: sharedLoop, Coordinator: coordinator, Restores: tracker})
+	writer := write.NewWriter(write.Config{Runtime: runtime, Loop: sharedLoop, Coordinator: writerCoordinator{coordinator}, Restores: tracker})
 	return &Service{
 		Writer: writer,
 		Author: writer.NewAuthor(""),

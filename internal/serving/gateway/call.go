@@ -68,7 +68,7 @@ func runMethod[Request, Response any](ctx context.Context, g *Gateway, method as
 	results := make(chan callResult[*Response], 1)
 	method(request, func(response *Response, err error) {
 		// The call counts until its work ends, even if the caller has gone.
-		g.budget.CallCount.Add(-1)
+		g.budget.FinishUnaryCall(memory.Caller)
 		results <- callResult[*Response]{response, err}
 	})
 	select {

@@ -25,8 +25,10 @@ type Budget struct {
 	Limits                           Limits
 	Memory                           *Pool
 	GRPCConnections, HTTPConnections *ConnectionLimiter
-	// CallCount and StreamCount are incremented by AdmitUnaryCall and AdmitStreamCall, and decremented by their callers.
+	// CallCount is changed by AdmitUnaryCall and FinishUnaryCall. StreamCount is incremented by AdmitStreamCall, and decremented by its callers.
 	CallCount, StreamCount atomic.Int64
+	// callerCount counts the callers that have a part of CallCount.
+	callerCount atomic.Int64
 
 	authenticator *security.Authenticator
 	anonymous     *connlimit.Pool // Nil without tokens.
@@ -69,12 +71,35 @@ func (b *Budget) EnforceLimits(ctx context.Context) {
 	}
 }
 
-// AdmitUnaryCall increments CallCount, unless it is at the limit of the call's class.
+// AdmitUnaryCall counts a call until FinishUnaryCall, unless CallCount is at the limit of its class. The limit is
+// a quarter higher for a writer that has less than an equal share of it, so no caller's backlog gets another refused.
 func (b *Budget) AdmitUnaryCall(call *Call) error {
-	if limit := call.Class.scaleLimit(b.Limits.CallCount); !incrementBelowLimit(&b.CallCount, limit) {
+	limit := call.Class.scaleLimit(b.Limits.CallCount)
+	maxCount, ownCount := limit, b.addCallerCalls(call.Caller, 1)
+	if callerCount := b.callerCount.Load(); call.Class == ClassWriter && callerCount > 1 && ownCount*callerCount <= limit {
+		maxCount += limit / 4
+	}
+	if !incrementBelowLimit(&b.CallCount, maxCount) {
+		b.addCallerCalls(call.Caller, -1)
 		return call.RecordRefusal(status.Errorf(codes.ResourceExhausted, "the gateway has %d calls in progress; nothing was changed", limit))
 	}
 	return nil
+}
+
+// FinishUnaryCall ends a call of caller, which may be nil, that AdmitUnaryCall has admitted.
+func (b *Budget) FinishUnaryCall(caller *Caller) {
+	b.addCallerCalls(caller, -1)
+	b.CallCount.Add(-1)
+}
+
+func (b *Budget) addCallerCalls(caller *Caller, delta int64) (callCount int64) {
+	if caller == nil {
+		return 0
+	}
+	if callCount = caller.callCount.Add(delta); callCount == 0 || callCount == delta {
+		b.callerCount.Add(delta)
+	}
+	return callCount
 }
 
 // AdmitStreamCall increments StreamCount, unless it is at the limit of the call's class or the pool cannot hold the request.

@@ -18,24 +18,38 @@ const (
 	// peakDecay halves the peak of a caller without a limit in about 90 s.
 	peakDecay = 1 - 1.0/512
 
-	// LateOrderLatency leaves a client most of 50 ms for the tail and for its network.
-	LateOrderLatency = 20 * time.Millisecond
 	// The limit falls in each adjustmentInterval in which more than maxLateFraction of the others' orders are late.
 	adjustmentInterval           = 50 * time.Millisecond
 	maxLateFraction              = 1.0 / 16
 	limitDecrease, limitIncrease = 0.75, 1.03
 	// minPeakFraction of its peak is left to a flooding caller, whatever else delays the others.
 	minPeakFraction = 1.0 / 3
+	// After maxUnrelatedLateCount late intervals at that fraction, the caller is not the cause, and the next of LateLatencies
+	// applies. The limit would otherwise last for ever, because the retries of its refusals keep the caller flooding.
+	maxUnrelatedLateCount = 4
+	// latencyProbeInterval later, the former latency applies again.
+	latencyProbeInterval = 30 * time.Second
 	// protectionTimeout ends a limit after the last order of another caller.
 	protectionTimeout = 2 * time.Second
 )
 
-// AnswerCounts sums the results of one caller's orders. Late counts the answers that took longer than LateOrderLatency.
-type AnswerCounts struct{ Answered, Late, Refused int }
+// LateLatencies are the latencies above which an order can count as late. The first leaves a client most of 50 ms for
+// the tail and for its network. The others are for clusters that are slower without any backlog.
+var LateLatencies = [...]time.Duration{
+	20 * time.Millisecond, 30 * time.Millisecond, 50 * time.Millisecond, 80 * time.Millisecond, 120 * time.Millisecond, 200 * time.Millisecond,
+}
+
+// AnswerCounts sums the results of one caller's orders.
+type AnswerCounts struct {
+	Answered, Refused int
+	// Late counts the answers that took longer than each of LateLatencies.
+	Late [len(LateLatencies)]int
+}
 
 // protectedOrders counts the answers to the callers of a gateway that are light beside a flood.
 type protectedOrders struct {
-	answeredCount, lateCount atomic.Int64
+	answeredCount atomic.Int64
+	lateCounts    [len(LateLatencies)]atomic.Int64
 	// floodByteRate is that of the caller that was last found flooding.
 	floodByteRate atomic.Int64
 }
@@ -61,8 +75,12 @@ type floodLimiter struct {
 	limit                   float64
 	adjustedAt, protectedAt time.Time
 	// adjustmentAnswerCount counts the caller's answers since adjustedAt. The others are protectedOrders' totals then.
-	adjustmentAnswerCount            int
-	seenAnsweredCount, seenLateCount int64
+	adjustmentAnswerCount int
+	seenAnsweredCount     int64
+	seenLateCounts        [len(LateLatencies)]int64
+	// latencyIndex selects one of LateLatencies since latencyChosenAt. Beyond the last, no order is late.
+	latencyIndex, unrelatedLateCount int
+	latencyChosenAt                  time.Time
 }
 
 func (l *floodLimiter) getPeriod() *floodPeriodCounts { return &l.periods[floodPeriodCount-1] }
@@ -94,7 +112,9 @@ func (l *floodLimiter) recordAnswers(counts AnswerCounts, others *protectedOrder
 	l.adjustmentAnswerCount += counts.Answered
 	if !l.isFlooding && l.getPeriod().refusedCount == 0 && l.byteRate*lightFactor < others.floodByteRate.Load() {
 		others.answeredCount.Add(int64(counts.Answered))
-		others.lateCount.Add(int64(counts.Late))
+		for index := 0; index < len(counts.Late) && counts.Late[index] > 0; index++ {
+			others.lateCounts[index].Add(int64(counts.Late[index]))
+		}
 	}
 }
 
@@ -118,6 +138,7 @@ func (l *floodLimiter) endPeriod(now time.Time, others *protectedOrders) {
 	}
 	if l.isFlooding && !wasFlooding {
 		l.recentRate = l.peakRate
+		l.chooseLatency(now, 0)
 		l.beginAdjustmentInterval(now, others)
 	}
 	copy(l.periods[:], l.periods[1:])
@@ -126,8 +147,14 @@ func (l *floodLimiter) endPeriod(now time.Time, others *protectedOrders) {
 
 // beginAdjustmentInterval returns the other callers' answers in the last one.
 func (l *floodLimiter) beginAdjustmentInterval(now time.Time, others *protectedOrders) (answeredCount, lateCount int64) {
-	answeredCount, lateCount = others.answeredCount.Load()-l.seenAnsweredCount, others.lateCount.Load()-l.seenLateCount
-	l.seenAnsweredCount, l.seenLateCount = l.seenAnsweredCount+answeredCount, l.seenLateCount+lateCount
+	answeredCount = others.answeredCount.Load() - l.seenAnsweredCount
+	l.seenAnsweredCount += answeredCount
+	for index := range l.seenLateCounts {
+		count := others.lateCounts[index].Load() - l.seenLateCounts[index]
+		if l.seenLateCounts[index] += count; index == l.latencyIndex {
+			lateCount = count
+		}
+	}
 	l.adjustedAt, l.adjustmentAnswerCount = now, 0
 	return answeredCount, lateCount
 }
@@ -139,17 +166,37 @@ func (l *floodLimiter) adjustLimit(now time.Time, others *protectedOrders) {
 		l.protectedAt = now
 	}
 	isLate := float64(lateCount) > maxLateFraction*float64(answeredCount)
+	canDecrease := l.recentRate*limitDecrease*limitDecrease >= minPeakFraction*l.peakRate // recentRate lags by a step.
+	isDraining := float64(l.openCount) > 2*l.limit
 	switch {
 	case now.Sub(l.protectedAt) > protectionTimeout:
 		l.limit = 0
 	case l.limit == 0:
 		if isLate {
-			l.limit = max(l.peakRate*LateOrderLatency.Seconds()/2, 1)
+			l.limit = max(l.peakRate*LateLatencies[l.latencyIndex].Seconds()/2, 1)
 		}
-	case float64(l.openCount) > 2*l.limit: // The earlier backlog is draining.
+	case isDraining: // The earlier backlog still delays the others.
 	case l.recentRate < minPeakFraction*l.peakRate || answeredCount > 0 && !isLate:
 		l.limit = min(l.limit*limitIncrease+1, max(l.peakRate, 1))
-	case isLate && l.recentRate*limitDecrease*limitDecrease >= minPeakFraction*l.peakRate: // recentRate lags by a step.
+	case isLate && canDecrease:
 		l.limit = max(l.limit*limitDecrease, 1)
 	}
+	l.adjustLatency(now, isLate && !canDecrease && !isDraining)
+}
+
+// adjustLatency takes whether the others were late in the last interval, although the caller had its least rate.
+func (l *floodLimiter) adjustLatency(now time.Time, isUnrelatedLate bool) {
+	if isUnrelatedLate {
+		l.unrelatedLateCount++
+	}
+	if l.unrelatedLateCount == maxUnrelatedLateCount {
+		l.chooseLatency(now, l.latencyIndex+1)
+		l.limit = 0
+	} else if now.Sub(l.latencyChosenAt) >= latencyProbeInterval {
+		l.chooseLatency(now, max(l.latencyIndex-1, 0))
+	}
+}
+
+func (l *floodLimiter) chooseLatency(now time.Time, index int) {
+	l.latencyIndex, l.latencyChosenAt, l.unrelatedLateCount = index, now, 0
 }

@@ -53,8 +53,10 @@ func (m *floodModel) run(duration time.Duration) (utilization float64) {
 		}
 		for count := 0; count < modelCapacity && len(m.queue) > 0 && m.now.Sub(m.queue[0].sentAt) >= m.baseLatency; count++ {
 			caller, latency, counts := m.queue[0].caller, m.now.Sub(m.queue[0].sentAt), AnswerCounts{Answered: 1}
-			if latency > LateOrderLatency {
-				counts.Late = 1
+			for index, lateLatency := range LateLatencies {
+				if latency > lateLatency {
+					counts.Late[index] = 1
+				}
 			}
 			caller.recordAnswers(counts, &m.others)
 			caller.answeredCount, caller.latencies = caller.answeredCount+1, append(caller.latencies, latency)
@@ -108,5 +110,30 @@ func TestCallersThatOverloadTogetherAreNotLimited(t *testing.T) {
 	m.run(10 * time.Second)
 	for _, caller := range m.callers {
 		require.Zero(t, caller.limitedCount)
+	}
+}
+
+func TestRetriesAfterAnOutageDoNotKeepACallerLimited(t *testing.T) {
+	const ordersPerStep, retryInterval = 20, 500
+	for _, baseLatency := range []time.Duration{25 * time.Millisecond, 70 * time.Millisecond} {
+		m := newFloodModel(ordersPerStep, 1)
+		caller, backlog := m.callers[0], 0
+		m.baseLatency = baseLatency
+		runWithRetries := func(duration time.Duration) {
+			for end := m.now.Add(duration); m.now.Before(end); {
+				retryCount := (backlog + retryInterval - 1) / retryInterval
+				caller.ordersPerStep, backlog = ordersPerStep+retryCount, backlog-retryCount
+				m.run(time.Millisecond)
+				backlog += caller.limitedCount
+			}
+		}
+		runWithRetries(5 * time.Second)
+		backlog = 5000 * ordersPerStep // The cluster has refused the orders of 5 s.
+		caller.openCount += backlog
+		caller.recordAnswers(AnswerCounts{Refused: backlog}, &m.others)
+		caller.getPeriod().sentCount += backlog
+		runWithRetries(10 * time.Second)
+		require.Zero(t, backlog, "orders to retry with a latency of %v", baseLatency)
+		require.Zero(t, caller.limit)
 	}
 }

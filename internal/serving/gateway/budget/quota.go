@@ -2,6 +2,7 @@ package budget
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -20,6 +21,8 @@ type Caller struct {
 	authenticator *security.Authenticator
 	token         security.TokenID
 	others        *protectedOrders
+	// callCount is the caller's part of Budget.CallCount.
+	callCount atomic.Int64
 
 	mutex sync.Mutex
 	// attempts is nil until the token has had a maximum rate. It holds one second of that rate.

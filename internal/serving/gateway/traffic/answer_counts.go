@@ -6,18 +6,25 @@ import (
 	"github.com/jorvik-market/jorvik/internal/serving/gateway/budget"
 )
 
-// firstLateBucket has only latencies above budget.LateOrderLatency.
-var firstLateBucket = 1 + slices.IndexFunc(latencyBounds[:], func(bound float64) bool {
-	return bound >= budget.LateOrderLatency.Seconds()
-})
+// firstLateBuckets has, for each of budget.LateLatencies, the first bucket with only latencies above it.
+var firstLateBuckets = func() (buckets [len(budget.LateLatencies)]int) {
+	for index, latency := range budget.LateLatencies {
+		buckets[index] = 1 + slices.IndexFunc(latencyBounds[:], func(bound float64) bool { return bound >= latency.Seconds() })
+	}
+	return buckets
+}()
 
 // CountAnswers returns what the caller of the tally's orders must record.
 func (t *Tally) CountAnswers() (counts budget.AnswerCounts) {
 	for _, count := range t.counts.results {
 		counts.Answered += int(count)
 	}
-	for _, count := range t.counts.latencies[firstLateBucket:] {
-		counts.Late += int(count)
+	lateCount, end := 0, len(t.counts.latencies)
+	for index, start := range slices.Backward(firstLateBuckets[:]) {
+		for _, count := range t.counts.latencies[start:end] {
+			lateCount += int(count)
+		}
+		counts.Late[index], end = lateCount, start
 	}
 	counts.Refused = int(t.counts.results[resultRefused])
 	counts.Answered -= counts.Refused
