@@ -42,6 +42,8 @@ type ScanBounds struct {
 	Limit         int
 	IncludeFences bool
 	Filter        ScanFilter
+	// SkipsStuckLocks is set by AppendStuckLockFlag, also for an OpRead.
+	SkipsStuckLocks bool
 }
 
 // The flags of encoded ScanBounds.
@@ -75,6 +77,15 @@ func AppendPushTS(value []byte, pushTS keyspace.Timestamp) []byte {
 	return wire.AppendUint64(value, pushTS)
 }
 
+// AppendStuckLockFlag follows AppendPushTS. If skipsStuckLocks, the read does not wait for a lock whose primary has long
+// been silent. Its rows may then lack a commit of its snapshot, so they serve only as hints for a transaction that checks them.
+func AppendStuckLockFlag(value []byte, skipsStuckLocks bool) []byte {
+	if skipsStuckLocks {
+		return append(value, 1)
+	}
+	return value
+}
+
 // DecodeReadValue decodes the Value of an OpRead, which has no bounds, or of an OpScan.
 func (c *Command) DecodeReadValue() (bounds ScanBounds, pushTS keyspace.Timestamp, err error) {
 	reader := wire.NewReader(c.Value)
@@ -93,6 +104,7 @@ func (c *Command) DecodeReadValue() (bounds ScanBounds, pushTS keyspace.Timestam
 			reader.Fail()
 		}
 	}
+	bounds.SkipsStuckLocks = reader.Len() > 0 && reader.Byte() == 1
 	return bounds, pushTS, reader.Err()
 }
 
@@ -103,7 +115,22 @@ type Page struct {
 	Resume []byte
 	// NextExpiry, unless zero, is the lowest expiry above ScanFilter.ExpiresBy among the
 	// covered keys. It travels as the reply's CommitTS.
-	NextExpiry keyspace.Timestamp
+	NextExpiry   keyspace.Timestamp
+	SkippedLocks SkippedLocks
+}
+
+// SkippedLocks describes the stuck locks for which a scan has not waited, from its start to the end of its bounds.
+type SkippedLocks struct {
+	Count      int
+	MinStartTS keyspace.Timestamp
+}
+
+// Append ends an encoded Page with s, unless that is empty.
+func (s SkippedLocks) Append(page []byte) []byte {
+	if s.Count == 0 {
+		return page
+	}
+	return wire.AppendUint64(wire.AppendUvarint(page, s.Count), s.MinStartTS)
 }
 
 // PageEncoder encodes a Page one row at a time, as row_count:u32 (key:bytes row)* resume:bytes.
@@ -143,7 +170,9 @@ func DecodePage(encoded []byte) (page Page, err error) {
 	for i := range page.Rows {
 		page.Rows[i] = readRow(readKey(&reader), &reader)
 	}
-	page.Resume = readKey(&reader)
+	if page.Resume = readKey(&reader); reader.Len() > 0 {
+		page.SkippedLocks = SkippedLocks{int(reader.Uvarint()), keyspace.Timestamp(reader.Uint64())}
+	}
 	return page, reader.Err()
 }
 

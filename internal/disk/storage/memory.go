@@ -251,8 +251,15 @@ func (v memoryView) Scan(start, end []byte, visit func(Cell) bool) error {
 }
 
 func (v memoryView) ScanAfter(start, end []byte, field TimeField, afterTime uint64, visit func(Cell) bool) error {
+	return v.ScanBlocksAfter(start, end, field, afterTime, visit, func(Cell) bool { return true })
+}
+
+func (v memoryView) ScanBlocksAfter(start, end []byte, field TimeField, afterTime uint64, visit, skip func(Cell) bool) error {
 	return v.Scan(start, end, func(cell Cell) bool {
-		return field == CommitTime && GetCommitTime(cell.Version) <= afterTime || visit(cell)
+		if field == CommitTime && GetCommitTime(cell.Version) <= afterTime {
+			return skip(cell)
+		}
+		return visit(cell)
 	})
 }
 

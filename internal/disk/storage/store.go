@@ -104,6 +104,9 @@ type View interface {
 	// ScanAfter is Scan for the cells whose field exceeds afterTime. It reads only
 	// blocks that hold such a cell, or one that is almost as recent.
 	ScanAfter(start, end []byte, field TimeField, afterTime uint64, visit func(Cell) bool) error
+	// ScanBlocksAfter is ScanAfter for CommitTime or ExpiryTime. It also passes the other cells that it has to read to
+	// skip, which may end the scan too, so that a caller can bound its work.
+	ScanBlocksAfter(start, end []byte, field TimeField, afterTime uint64, visit, skip func(Cell) bool) error
 	// Retain adds a reference and Release drops one; neither blocks. A new view has one.
 	Retain()
 	Release()

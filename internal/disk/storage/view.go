@@ -70,14 +70,25 @@ func (v *runView) Scan(start, end []byte, visit func(Cell) bool) error {
 }
 
 func (v *runView) ScanAfter(start, end []byte, field TimeField, afterTime uint64, visit func(Cell) bool) error {
+	if field == ChangeTime && afterTime != math.MaxUint64 {
+		return v.scanChanges(start, end, afterTime, visit)
+	}
+	return v.ScanBlocksAfter(start, end, field, afterTime, visit, func(Cell) bool { return true })
+}
+
+func (v *runView) ScanBlocksAfter(start, end []byte, field TimeField, afterTime uint64, visit, skip func(Cell) bool) error {
 	if afterTime == math.MaxUint64 {
 		return nil
 	}
-	if field == ChangeTime {
-		return v.scanChanges(start, end, afterTime, visit)
-	}
 	return scanRuns(v.selectRuns(start, end), start, timeFilter{field, afterTime + 1}, func(cell Cell) bool {
-		return bytes.Compare(cell.Key, end) < 0 && (v.engine.GetExpiry.getTime(&cell, field) <= afterTime || visit(cell))
+		switch {
+		case bytes.Compare(cell.Key, end) >= 0:
+			return false
+		case v.engine.GetExpiry.getTime(&cell, field) <= afterTime:
+			return skip(cell)
+		default:
+			return visit(cell)
+		}
 	})
 }
 

@@ -148,3 +148,30 @@ func TestScanByExpiryPassesAKeyWithManyVersions(t *testing.T) {
 	}))
 	require.EqualValues(t, 9, builder.nextExpiry)
 }
+
+func TestScanForChangesEndsItsPageAmongCellsThatTheStoreFilters(t *testing.T) {
+	const keyCount, changeSpacing = maxFilteredCells + 20_000, 100
+	h := newHarness(t)
+	for index := range keyCount {
+		h.putValue(makeKey(fmt.Sprint(index)), "old", 2)
+	}
+	h.checkpoint()
+	scanChanges := func() (pages []kv.Page) {
+		bounds := kv.ScanBounds{End: testTable.Range().End.Key(), Limit: keyCount, Filter: kv.ScanFilter{ChangedAfter: 2}}
+		for start := testTable.Range().Start.Key(); string(start) < string(bounds.End); start = pages[len(pages)-1].Resume {
+			page, err := decodePage(h.state.NewScanner(start, bounds).Scan(9))
+			require.NoError(t, err)
+			pages = append(pages, page)
+		}
+		return pages
+	}
+	require.Len(t, scanChanges(), 2)
+
+	for index := 0; index < keyCount; index += changeSpacing {
+		if h.putValue(makeKey(fmt.Sprint(index)), "new", 4); index == keyCount/2/changeSpacing*changeSpacing {
+			h.checkpoint()
+		}
+	}
+	h.apply()
+	require.Len(t, concatenateRows(scanChanges()), (keyCount+changeSpacing-1)/changeSpacing)
+}

@@ -9,8 +9,12 @@ import (
 	"github.com/jorvik-market/jorvik/internal/kv"
 )
 
-// maxSkippedKeys bounds the work of a page whose keys are mostly invisible.
-const maxSkippedKeys = 50_000
+const (
+	// maxSkippedKeys bounds the work of a page whose keys are mostly invisible.
+	maxSkippedKeys = 50_000
+	// maxFilteredCells does the same for the cheaper cells that the store's filter has to read, such as the fences of rejections.
+	maxFilteredCells = 1 << 18
+)
 
 // Scanner reads one page from State as it was when the Scanner was made. It may
 // block on the disk, runs on any goroutine, and is used once.
@@ -59,7 +63,7 @@ func (s *Scanner) Scan(snapshotTS keyspace.Timestamp) (page []byte, nextExpiry k
 	}
 	buffered.selectWindow(s.keys, bounds.End)
 	builder.page.Begin(min(len(buffered.ranks), bounds.Limit))
-	nextIndex := 0
+	nextIndex, filteredCount := 0, 0
 	// addBuffered adds the cells up to lastKey, or all if that is nil.
 	addBuffered := func(lastKey []byte) {
 		for ; nextIndex < len(buffered.ranks); nextIndex++ {
@@ -71,6 +75,12 @@ func (s *Scanner) Scan(snapshotTS keyspace.Timestamp) (page []byte, nextExpiry k
 	err = s.scanStored(start, buffered.end, bounds.Filter, func(cell storage.Cell) bool {
 		addBuffered(cell.Key)
 		return builder.add(cell)
+	}, func(cell storage.Cell) bool {
+		if filteredCount++; filteredCount <= maxFilteredCells {
+			return true
+		}
+		addBuffered(cell.Key)
+		return builder.endBefore(cell.Key, start)
 	})
 	addBuffered(nil)
 	if err := cmp.Or(err, builder.err); err != nil {
@@ -85,12 +95,12 @@ func (s *Scanner) Scan(snapshotTS keyspace.Timestamp) (page []byte, nextExpiry k
 
 // scanStored visits the stored cells that filter needs. Leaving out a key's older versions
 // does not change which one is the latest at a snapshot.
-func (s *Scanner) scanStored(start, end []byte, filter kv.ScanFilter, visit func(storage.Cell) bool) error {
+func (s *Scanner) scanStored(start, end []byte, filter kv.ScanFilter, visit, skip func(storage.Cell) bool) error {
 	if filter.ChangedAfter != 0 {
-		return s.view.ScanAfter(start, end, storage.CommitTime, uint64(filter.ChangedAfter), visit)
+		return s.view.ScanBlocksAfter(start, end, storage.CommitTime, uint64(filter.ChangedAfter), visit, skip)
 	}
 	if filter.ExpiresBy != 0 {
-		return s.view.ScanAfter(start, end, storage.ExpiryTime, uint64(filter.ExpiresAfter), visit)
+		return s.view.ScanBlocksAfter(start, end, storage.ExpiryTime, uint64(filter.ExpiresAfter), visit, skip)
 	}
 	return s.view.Scan(start, end, visit)
 }
@@ -149,6 +159,15 @@ func (b *pageBuilder) add(cell storage.Cell) bool {
 		b.needsCells, b.err = addCellAt(&b.row, cell, b.snapshotTS)
 	}
 	return b.err == nil
+}
+
+// endBefore ends the page before key, unless the page would then end within a row, or where it has begun. It returns what add does.
+func (b *pageBuilder) endBefore(key, start []byte) bool {
+	if b.resume == nil && b.err == nil && !bytes.Equal(key, b.row.Key) && !bytes.Equal(key, start) {
+		b.finishRow()
+		b.resume = bytes.Clone(key)
+	}
+	return b.resume == nil && b.err == nil
 }
 
 func (b *pageBuilder) finishRow() {

@@ -14,7 +14,8 @@
 // Reads (read.go) wait for the locks that they meet, pass the same barrier, and
 // then run in memory or in the background. settled_read.go reads below the locks
 // instead. settlement.go asks the primary about locks that block for too long, or
-// that their coordinator has overtaken (overtaken_locks.go).
+// that their coordinator has overtaken (overtaken_locks.go). resolution.go makes
+// those calls, and stuck_locks.go isolates the locks for which they get no answer.
 //
 // A leader value lives for one leadership. When that ends it is discarded with
 // its view and every unreleased reply.

@@ -62,6 +62,7 @@ func newLeader(m *machine) *leader {
 	l.inherited = findInheritedEntry(m.group, l.term)
 	l.evaluator = mvcc.NewEvaluator(m.State, l.now)
 	l.unpushedCounts, l.runningRows = map[keyspace.Timestamp]int{}, map[rowID]runningRow{}
+	l.resolutions, l.runningScans = map[resolutionID]*resolution{}, map[scanID]struct{}{}
 	l.appliedSlot = l.evaluator.GetLastSlot()
 	l.scheduleTimers()
 	l.takeOver(m.searchingClients)

@@ -23,6 +23,7 @@ type read struct {
 	bounds   kv.ScanBounds
 	// settledSnapshots has the snapshot of each key of an OpReadSettled.
 	settledSnapshots []keyspace.Timestamp
+	skippedLocks     kv.SkippedLocks
 }
 
 // blockedRead waits for one lock at a time, so a round costs it only the test of one slot.
@@ -32,6 +33,8 @@ type blockedRead struct {
 	// arrivedAt is the read's receivedAt.
 	arrivedAt time.Duration
 	read      *read
+	// isStuck is set once the lock in blockerSlot has been found stuck.
+	isStuck bool
 }
 
 func (l *leader) startRead(r *request) {
@@ -49,7 +52,7 @@ func (l *leader) startRead(r *request) {
 		if started.HasWaited = true; !started.isScanOfOnePosition() {
 			l.trackOvertakenLocks(r.Op != kv.OpRead)
 		}
-		l.blockedReads = append(l.blockedReads, blockedRead{lock.Slot, lock.GrantedAt, l.now, new(started)})
+		l.blockedReads = append(l.blockedReads, blockedRead{lock.Slot, lock.GrantedAt, l.now, new(started), false})
 	} else {
 		l.addToRound(&started)
 	}
@@ -57,6 +60,11 @@ func (l *leader) startRead(r *request) {
 
 // visitBlockers visits the locks that r must wait for, oldest first, until visit returns false.
 func (l *leader) visitBlockers(r *read, visit func(*mvcc.Lock) bool) {
+	l.visitLocks(r, func(lock *mvcc.Lock) bool { return r.bounds.SkipsStuckLocks && l.isStuck(lock) || visit(lock) })
+}
+
+// visitLocks is visitBlockers, with the stuck locks that r skips.
+func (l *leader) visitLocks(r *read, visit func(*mvcc.Lock) bool) {
 	if r.Op == kv.OpRead {
 		for key := r.Key; key != nil; key = kv.FindCounterKey(key) {
 			for lock := l.evaluator.FindOldestLock(key); lock != nil && lock.Slot <= r.lastSlot; lock = lock.NextInRow() {
@@ -117,6 +125,9 @@ func (l *leader) addToRound(r *read) {
 		l.replyWithRangeEnd(&r.request)
 		return
 	}
+	if r.Op == kv.OpScan && r.bounds.SkipsStuckLocks {
+		r.skippedLocks = l.summarizeSkippedLocks(r)
+	}
 	if l.open.reads == nil && len(l.spareReads) > 0 {
 		last := len(l.spareReads) - 1
 		l.open.reads, l.spareReads = l.spareReads[last], l.spareReads[:last]
@@ -134,7 +145,7 @@ func (l *leader) unblockReads() {
 				l.addToRound(each.read)
 				continue
 			}
-			each.blockerSlot, each.blockerGrantedAt = lock.Slot, lock.GrantedAt
+			each.blockerSlot, each.blockerGrantedAt, each.isStuck = lock.Slot, lock.GrantedAt, false
 		}
 		blocked = append(blocked, each)
 	}

@@ -31,6 +31,8 @@ type readQueue struct {
 	scans, lists scanQueue
 	// A counter at an old snapshot costs all its later commits, so equal reads share one row while it is being read.
 	runningRows map[rowID]runningRow
+	// A scan that outlasts the router's resend is not run again. Its reply answers both.
+	runningScans map[scanID]struct{}
 	// spareReads are empty slices for the reads of later rounds.
 	spareReads [][]read
 	// encodedRow is scratch space.
@@ -50,6 +52,16 @@ func (q *scanQueue) add(r *read) {
 
 type rowID struct {
 	key        string
+	snapshotTS keyspace.Timestamp
+	// The row of a read that skips a lock may lack a commit of its snapshot, so no other read shares it.
+	skipsStuckLocks bool
+}
+
+func (r *read) getRowID() rowID { return rowID{string(r.Key), r.StartTS, r.bounds.SkipsStuckLocks} }
+
+type scanID struct {
+	client     client
+	requestID  kv.RequestID
 	snapshotTS keyspace.Timestamp
 }
 
@@ -150,13 +162,13 @@ func (l *leader) takeReads(queue *[]read, maxCount int) []read {
 
 func (l *leader) executeKeyReads(reads []read) {
 	keys, snapshots := make([][]byte, 0, len(reads)), make([]keyspace.Timestamp, 0, len(reads))
-	receivers := make([]rowReceiver, 0, len(reads))
+	receivers, ids := make([]rowReceiver, 0, len(reads)), make([]rowID, 0, len(reads))
 	for i := range reads {
-		id := rowID{string(reads[i].Key), reads[i].StartTS}
+		id := reads[i].getRowID()
 		row, isRunning := l.runningRows[id]
 		if !isRunning || len(*row.receivers) >= maxPartKeyCount {
 			row = runningRow{&receivers, len(keys)}
-			l.runningRows[id] = row
+			l.runningRows[id], ids = row, append(ids, id)
 			keys, snapshots = append(keys, reads[i].Key), append(snapshots, id.snapshotTS)
 		}
 		*row.receivers = append(*row.receivers, rowReceiver{&reads[i], row.index})
@@ -170,8 +182,8 @@ func (l *leader) executeKeyReads(reads []read) {
 		rows, err = reader.Read(snapshots)
 		return err
 	}, func(replies *outbox) {
-		for i, key := range keys {
-			delete(l.runningRows, rowID{string(key), snapshots[i]})
+		for _, id := range ids {
+			delete(l.runningRows, id)
 		}
 		var encoded []byte
 		for _, receiver := range receivers {
@@ -183,6 +195,11 @@ func (l *leader) executeKeyReads(reads []read) {
 }
 
 func (l *leader) executeScan(queue *scanQueue, r *read) {
+	id := scanID{r.client, r.ID, r.StartTS}
+	if _, isRunning := l.runningScans[id]; isRunning {
+		return
+	}
+	l.runningScans[id] = struct{}{}
 	scanner := l.machine.NewScanner(r.Key, r.bounds)
 	var reply kv.Reply
 	queue.runningCount++
@@ -193,7 +210,9 @@ func (l *leader) executeScan(queue *scanQueue, r *read) {
 		}
 		return err
 	}, func(replies *outbox) {
+		reply.Value = r.skippedLocks.Append(reply.Value)
 		l.addReadReply(replies, r, &reply)
+		delete(l.runningScans, id)
 		queue.runningCount--
 	})
 }

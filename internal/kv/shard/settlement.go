@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/base/coverage"
-	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/kv/mvcc"
 )
@@ -12,11 +11,12 @@ import (
 const (
 	// blockerInterval is how often the locks that block a request are examined.
 	blockerInterval = 4 * time.Millisecond
+	// The interval grows to intervalPerVisit for each lock that the last pass has examined, so passes take little of the loop.
+	intervalPerVisit = 100 * time.Nanosecond
 	// sweepInterval is how often all locks are compared with maxLockTimeout.
 	sweepInterval = 250 * time.Millisecond
 	// idleMemoryTimeout without a round makes a leader drop its cached rows.
 	idleMemoryTimeout = sweepInterval
-	maxSettlingCount  = 1 << 14
 	// minExpiredLockAge leaves an attempt with a very short expiry the time to commit by itself.
 	minExpiredLockAge = 500 * time.Millisecond
 )
@@ -31,8 +31,9 @@ var (
 // time, so its timers decide only how long others wait.
 type settlement struct {
 	overtakenLocks
+	resolutionTable
 	timeout           lockTimeout
-	settlingCount     int
+	visitCount        int
 	reportedLockCount int
 
 	isBlockerTimerSet, isSweepTimerSet bool
@@ -42,9 +43,10 @@ type settlement struct {
 // idle shard costs nothing.
 func (l *leader) scheduleTimers() {
 	if len(l.queues) > 0 || len(l.blockedReads) > 0 || l.now < l.settleAllUntil && l.evaluator.LockCount() > 0 {
-		l.setTimer(&l.isBlockerTimerSet, blockerInterval, (*leader).settleBlockers)
+		interval := min(max(time.Duration(l.visitCount)*intervalPerVisit, blockerInterval), sweepInterval)
+		l.setTimer(&l.isBlockerTimerSet, interval, (*leader).settleBlockers)
 	}
-	if l.evaluator.HasRows() {
+	if l.evaluator.HasRows() || len(l.failedResolutions) > 0 {
 		l.setTimer(&l.isSweepTimerSet, sweepInterval, (*leader).sweepLocks)
 	}
 }
@@ -64,11 +66,14 @@ func (l *leader) settleBlockers() {
 	if l.isInGrace() {
 		return
 	}
+	l.retryResolutions()
+	l.findStuckWaits()
 	timeouts := l.timeout.get(l.now)
+	l.visitCount = 0
 	// These report whether younger locks can be stale too.
 	settleIfOlder := func(lock *mvcc.Lock, timeout time.Duration) bool {
 		age := l.now - lock.GrantedAt
-		if age >= timeout {
+		if l.visitCount++; age >= timeout {
 			l.settleLock(lock)
 		}
 		return age >= timeouts.fast
@@ -91,6 +96,7 @@ func (l *leader) settleBlockers() {
 	for _, blocked := range l.blockedReads {
 		switch age := l.now - blocked.blockerGrantedAt; {
 		case age < timeouts.fast:
+		case blocked.isStuck: // It would gain nothing from the settlement of its other locks.
 		case blocked.read.Op == kv.OpRead || blocked.read.isScanOfOnePosition():
 			l.visitBlockers(blocked.read, settleForRead)
 		case age >= timeouts.getForRange():
@@ -102,6 +108,8 @@ func (l *leader) settleBlockers() {
 }
 
 func (l *leader) sweepLocks() {
+	l.sweepCount, l.recentCount = l.sweepCount+1, 0
+	l.retryResolutions()
 	if l.now-l.flushedAt >= idleMemoryTimeout {
 		l.evaluator.ReleaseIdleMemory()
 		l.spareReads = nil
@@ -125,67 +133,6 @@ func (l *leader) hasExpiredValue(lock *mvcc.Lock) bool {
 	}
 	expiry, isPending := l.machine.GetExpiry(lock.GetKey(), lock.Decode().Value, lock.MinCommitTS)
 	return isPending && l.now-lock.GrantedAt >= expiry.Time().Sub(lock.MinCommitTS.Time())
-}
-
-// settleLock asks the lock's primary once for all who wait, and then commits or
-// rolls back the lock as a coordinator would. A fast primary asks the attempt's other
-// keys instead. The result applies only in the leadership that saw the lock, so it
-// can commit only after that very lock has (S5, S24).
-func (l *leader) settleLock(lock *mvcc.Lock) {
-	if lock.IsSettling || l.settlingCount >= maxSettlingCount {
-		return
-	}
-	if lock.IsFastPrimary() && lock.Slot > l.appliedSlot {
-		return // Without a quorum a recovery cannot finish, and would only prevent the withdrawal (S30).
-	}
-	lock.IsSettling = true
-	l.settlingCount++
-	resolver, key, startTS, isFastPrimary := l.machine.service.config.Resolver, lock.GetKey(), lock.StartTS, lock.IsFastPrimary()
-	done := func(settlement kv.Settlement, err error) {
-		settle := request{Command: kv.Command{Op: chooseSettlement(isFastPrimary, settlement), CommitTS: settlement.CommitTS}}
-		settle.Key, settle.StartTS, settle.Value = key, startTS, settlement.Fence
-		l.post(func() { l.finishSettlement(&settle, err) })
-	}
-	if isFastPrimary {
-		resolver.RecoverAttempt(lock.Decode(), done)
-	} else {
-		resolver.ResolveLock(lock.GetPrimary(), startTS, func(commitTS keyspace.Timestamp, err error) {
-			done(kv.Settlement{CommitTS: commitTS}, err)
-		})
-	}
-}
-
-func chooseSettlement(isFastPrimary bool, settlement kv.Settlement) kv.Op {
-	switch {
-	case settlement.Fence != nil:
-		return kv.OpReject
-	case isFastPrimary && settlement.CommitTS != 0:
-		return kv.OpCommitPrimary
-	case isFastPrimary:
-		return kv.OpAbort
-	case settlement.CommitTS != 0:
-		return kv.OpCommitSecondary
-	default:
-		return kv.OpRollbackSecondary
-	}
-}
-
-func (l *leader) finishSettlement(settle *request, err error) {
-	l.settlingCount--
-	switch {
-	case err != nil:
-		row := l.evaluator.Pin(settle.Key)
-		if lock := l.evaluator.FindLock(row, settle.StartTS); lock != nil {
-			lock.IsSettling = false
-		}
-		l.evaluator.Unpin(row)
-		return
-	case settle.CommitTS == 0:
-		pathRollBack.Record()
-	default:
-		pathRollForward.Record()
-	}
-	l.handleRequest(settle)
 }
 
 // sampleLifetime records how long a lock lived until its own coordinator

@@ -73,12 +73,13 @@ func (q *waitQueue) removeWaiters(shouldRemove func(*request) bool) {
 
 func (r *request) isExclusiveChange() bool { return r.Op.IsPrewrite() && r.Kind.IsExclusiveChange() }
 
-// updateExclusiveChangePriority makes all requests that are younger than a waiting exclusive change wait behind it.
+// updateExclusiveChangePriority makes all requests that are younger than a waiting exclusive change wait behind it,
+// unless it waits for a stuck lock.
 func (l *leader) updateExclusiveChangePriority(queue *waitQueue) {
 	row := queue.row
 	formerPriority := row.ExclusiveChangePriority
 	row.ExclusiveChangePriority = 0
-	if index := slices.IndexFunc(queue.waiters, (*request).isExclusiveChange); index >= 0 {
+	if index := slices.IndexFunc(queue.waiters, (*request).isExclusiveChange); index >= 0 && !l.isStuck(row.OldestLock()) {
 		row.ExclusiveChangePriority = queue.waiters[index].Priority
 	}
 	if formerPriority != 0 && row.ExclusiveChangePriority != formerPriority && len(queue.waiters) > 0 {

@@ -25,10 +25,10 @@ type snapshotRead struct {
 	missingRows int
 	done        func(ReadResult)
 	// chargedKeyCount is the read's part of openKeyCount, which belongs to its worker.
-	openKeyCount              *int
-	chargedKeyCount           int
-	sheddingGroup             router.SheddingGroup
-	hasStarted, precedesWrite bool
+	openKeyCount                               *int
+	chargedKeyCount                            int
+	sheddingGroup                              router.SheddingGroup
+	hasStarted, precedesWrite, skipsStuckLocks bool
 	// readTS is the snapshot of the commands, at which the rows are those of result.SnapshotTS.
 	readTS keyspace.Timestamp
 	// nextReceivers links, for each key, the later reads that share its reply. It is nil if there are none.
@@ -54,6 +54,11 @@ func (c *Coordinator) Read(snapshotTS keyspace.Timestamp, keys [][]byte, done fu
 // ReadForWrite is Read for the rows that a write depends on. It has its own limit.
 func (c *Coordinator) ReadForWrite(snapshotTS keyspace.Timestamp, keys [][]byte, done func(ReadResult)) {
 	c.startKeyRead(&snapshotRead{keys: keys, result: ReadResult{SnapshotTS: snapshotTS}, precedesWrite: true}, done)
+}
+
+// ReadPastStuckLocks is Read with kv.AppendStuckLockFlag.
+func (c *Coordinator) ReadPastStuckLocks(snapshotTS keyspace.Timestamp, keys [][]byte, done func(ReadResult)) {
+	c.startKeyRead(&snapshotRead{keys: keys, result: ReadResult{SnapshotTS: snapshotTS}, skipsStuckLocks: true}, done)
 }
 
 func (c *Coordinator) startKeyRead(read *snapshotRead, done func(ReadResult)) {
@@ -104,7 +109,7 @@ func (w *worker) startReads(reads []*snapshotRead, first, pushTS keyspace.Timest
 			read.fail(fmt.Errorf("%w: snapshot_ts %d is above the oracle's timestamp %d", ErrSnapshotOutOfRange, snapshotTS, first))
 		default:
 			read.result.SnapshotTS = first + 1 + keyspace.Timestamp(i)
-			w.startRead(read, first, pushTS, len(reads) > 1)
+			w.startRead(read, first, pushTS, len(reads) > 1 && !read.skipsStuckLocks)
 		}
 	}
 	if len(w.sharedReads) > maxSharedReadCount {
@@ -177,8 +182,8 @@ func (w *worker) joinKeyRead(key []byte, added rowReceiver) (hasJoined bool) {
 
 // AppendCommand implements router.Handler for the OpRead of the key at index.
 func (r *snapshotRead) AppendCommand(buffer []byte, id kv.RequestID, index int) []byte {
-	var value [8]byte
-	return kv.AppendCall(buffer, id, kv.OpRead, r.readTS, r.keys[index], kv.AppendPushTS(value[:0], r.pushTS))
+	var value [9]byte
+	return kv.AppendCall(buffer, id, kv.OpRead, r.readTS, r.keys[index], kv.AppendStuckLockFlag(kv.AppendPushTS(value[:0], r.pushTS), r.skipsStuckLocks))
 }
 
 // Prefetch implements router.Handler.
@@ -217,14 +222,14 @@ func (w *worker) startScan(read *snapshotRead, snapshotTS keyspace.Timestamp) {
 	bounds := kv.ScanBounds{End: request.End, Limit: request.Limit, IncludeFences: request.IncludeFences, Filter: request.Filter}
 	// A bulk scan never waits through an outage, because it would keep the scans of other shards queued.
 	weight := 1 + request.Limit*flow.MaxOutageWeight/flow.MinBulkScanRows
-	value := kv.AppendPushTS(bounds.Encode(), read.pushTS)
+	value := kv.AppendStuckLockFlag(kv.AppendPushTS(bounds.Encode(), read.pushTS), request.SkipsStuckLocks)
 	group := router.SheddingGroup{Weight: weight}
 	w.send(&call{op: kv.OpScan, sheddingGroup: group, key: request.Start, timestamp: snapshotTS, value: value, done: func(result Result) {
 		var page kv.Page
 		if read.result.Err = getReadError(result, snapshotTS); read.result.Err == nil {
 			page, read.result.Err = kv.DecodePage(result.Value)
 		}
-		read.result.Rows, read.result.NextExpiry = page.Rows, result.CommitTS
+		read.result.Rows, read.result.NextExpiry, read.result.SkippedLocks = page.Rows, result.CommitTS, page.SkippedLocks
 		if bytes.Compare(page.Resume, request.End) < 0 {
 			read.result.Resume = page.Resume
 		}

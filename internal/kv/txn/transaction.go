@@ -101,6 +101,8 @@ type ScanRequest struct {
 	Filter        kv.ScanFilter
 	// IsUrgent exempts a long scan from yielding to transactions.
 	IsUrgent bool
+	// SkipsStuckLocks is that of kv.AppendStuckLockFlag.
+	SkipsStuckLocks bool
 }
 
 // ReadResult is the answer to a Read or a Scan.
@@ -112,8 +114,9 @@ type ReadResult struct {
 	Rows []kv.Row
 	// Resume is the Start of a Scan's next call, or nil at the end of its range.
 	Resume []byte
-	// NextExpiry is that of kv.Page.
-	NextExpiry keyspace.Timestamp
+	// NextExpiry and SkippedLocks are those of kv.Page.
+	NextExpiry   keyspace.Timestamp
+	SkippedLocks kv.SkippedLocks
 }
 
 // Oracle issues timestamps (S12). It is safe for concurrent use.

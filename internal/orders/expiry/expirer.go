@@ -31,7 +31,7 @@ type Coordinator interface {
 // batches, so that a simulation reaches their ends.
 func NewExpirer(runtime loop.Runtime, logger *slog.Logger, coordinator *txn.Coordinator, metadata *meta.Client, memoryBudget int64, maxScanRows int) *Expirer {
 	return &Expirer{
-		runtime: runtime, loop: runtime.NewLoop("expiry"), logger: logger, coordinator: coordinator, maxScanRows: maxScanRows,
+		runtime: runtime, loop: runtime.NewLoop("expiry"), logger: logger, coordinator: skippingCoordinator{coordinator}, maxScanRows: maxScanRows,
 		tracker: &restore.Tracker{Coordinator: coordinator, Metadata: metadata}, shards: map[keyspace.Range]*shardExpiry{}, memoryBudget: memoryBudget,
 	}
 }

@@ -75,6 +75,8 @@ type shardExpiry struct {
 	// minSuspendedExpiry, unless zero, is the lowest expiry of the restored holds that the scans have skipped.
 	minSuspendedExpiry keyspace.Timestamp
 
+	stuckLocks
+
 	cursorSentAt time.Duration
 	expiryQueue
 }
@@ -148,7 +150,7 @@ func (e *shardExpiry) tick() {
 		e.tracker.GetClusterState(func(state restore.ClusterState, _ error) { handleState(state) })
 		return
 	}
-	if e.pollResumption(); e.suspendedTS == 0 && e.minSuspendedExpiry != 0 {
+	if e.pollResumption(); e.suspendedTS == 0 && e.minSuspendedExpiry != 0 || e.hasSettledLock && !e.load.isRunning() {
 		e.replaceShard(e.keys, true) // Its first load finds the skipped holds.
 		return
 	}
@@ -242,16 +244,18 @@ func (e *shardExpiry) scanPages(scan *expiryScan) {
 func (e *shardExpiry) scanPage(scan *expiryScan, part *scanPart, usage *expiryUsage) {
 	part.isWaiting = true
 	request := txn.ScanRequest{
-		SnapshotTS: e.now,
-		Start:      part.start,
-		End:        part.end.Key(),
-		Limit:      e.limitScanRows(flow.MaxScanRows),
-		Filter:     scan.filter,
+		SnapshotTS:      e.now,
+		Start:           part.start,
+		End:             part.end.Key(),
+		Limit:           e.limitScanRows(flow.MaxScanRows),
+		Filter:          scan.filter,
+		SkipsStuckLocks: true,
 	}
 	e.coordinator.Scan(request, postResult(e, func(page txn.ReadResult) {
 		if part.isWaiting = false; page.Err != nil {
 			return
 		}
+		e.recordSkippedLocks(page.SkippedLocks, scan == &e.follow && bytes.Equal(request.Start, e.keys.Start.Key()))
 		var queueKey []byte
 		for _, row := range page.Rows {
 			queueKey = appendQueueKey(queueKey[:0], row)
@@ -304,7 +308,7 @@ func (e *shardExpiry) sendCursor() {
 	for _, slot := range e.slots {
 		cursor = min(cursor, slot.minExpiry-1)
 	}
-	for _, expiry := range [...]keyspace.Timestamp{e.minDroppedExpiry, e.minSuspendedExpiry} {
+	for _, expiry := range [...]keyspace.Timestamp{e.minDroppedExpiry, e.minSuspendedExpiry, e.skipped.MinStartTS} {
 		if expiry != 0 {
 			cursor = min(cursor, expiry-1)
 		}
