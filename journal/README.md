@@ -56,6 +56,7 @@ of its day; [docs/](../docs/) describes today's. [bugs/](bugs/) has one report f
 - [Leaderships that collect on one server](leader-capacity.md)
 - [Failover within 500 ms](fast-failover.md)
 - [Staying within `--memory`](memory.md)
+- [Six rules for the limits](limits.md)
 
 ## Replication and the cluster
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/base/flow"
@@ -78,7 +79,7 @@ func TestBurstQueuesAlsoAfterAnOverload(t *testing.T) {
 func TestOrdersAreRefusedOutsideALoopThatHasNoTime(t *testing.T) {
 	runOverload(t, 3, 1, slowServiceTime, func(o *overload) {
 		// No loop runs between these calls.
-		stream, shape := o.addStream(8000), newCartShape(100)
+		stream, shape := o.addStream(12_000), newCartShape(100)
 		for range stream.totalCount {
 			stream.placeOrder(shape, 0)
 		}
@@ -258,5 +259,24 @@ func TestOracleRequestsDoNotGrowWithReads(t *testing.T) {
 		o.startStream(newCartShape(20), orderCount, time.Second).waitForAnswers()
 		require.True(o.t, o.RunUntil(func() bool { return answeredCount == readCount }, time.Second))
 		require.Less(o.t, counts[transport.ChannelOracleRequest], 5*countWithoutReads/2, "requests to the oracle")
+	})
+}
+
+func TestLargeCartsOfALightCallerPassAFloodOfEveryShard(t *testing.T) {
+	runOverloadOnSeeds(t, 3, 6, 1, 100*time.Microsecond, func(o *overload) {
+		const cartCount, duration = 50, 5 * time.Second
+		o.startStream(newCartShape(1), 100_000, duration)
+		carts, quota := o.addStream(cartCount), order.Quota{Caller: new(flow.Caller)}
+		for index := range cartCount {
+			o.After(duration*time.Duration(index)/cartCount, func() {
+				request := &jorvikv1.PlaceOrderRequest{OrderId: formatID("cart", index), ShopperId: formatID("shopper", index), Amount: 1, Lines: newCartShape(30)(o)}
+				o.gateways[0].service.PlaceOrders(&order.DecodedPlacements{Requests: []*jorvikv1.PlaceOrderRequest{request}, Finish: func(_ int, _ order.Outcome, err error) {
+					if carts.answers = append(carts.answers, orderAnswer{code: status.Code(err)}); err == nil {
+						carts.committedCount++
+					}
+				}}, quota)
+			})
+		}
+		require.Equal(t, cartCount, carts.waitForAnswers().committedCount)
 	})
 }

@@ -1,0 +1,13 @@
+# A flood starved calls that need many shards
+
+**Found by** an independent test of real processes.
+
+**Symptom.** Beside a flood, 12% to 45% of a light caller's pauses of 100 items were refused.
+
+**Cause.** A transaction started only while all its windows were open at once. It lost its turn at one while it queued at the next.
+
+**Fix.** Rule 3 of [limits.md](../limits.md). A transaction of more than eight keys passes a full window at which it has had its turn, unless that shard is suspect. It reserves no slot, so an unavailable shard blocks no other.
+
+**Test.** `TestLargeCartsOfALightCallerPassAFloodOfEveryShard` in `test/sim`.
+
+**Cost.** Such transactions can exceed a window, which then admits fewer of the others.

@@ -1,0 +1,15 @@
+# A burst below a second's capacity was refused
+
+**Found by** an independent test of real processes.
+
+**Symptom.** An idle cluster refused 29% to 62% of a burst of 0.8 s of its capacity.
+
+**Cause.** A loop's queues held 327,680 keys, which it starts in 0.3 to 0.5 s.
+
+**Fix.** Rule 3 of [limits.md](../limits.md). They hold 1,048,576 keys, apart from those of contended keys. An order that has waited 3 s for a slow loop is refused.
+
+**Test.** `TestBurstOfASecondAtTheHighestRateQueues` in `flow`.
+
+**Cost.** A lasting overload is recognized after up to 1 s instead of 0.4 s, so its first orders wait longer.
+
+**Changed test.** `TestInboxTakesABurstAndStaysShortUnderOverload` measures the wait after 2 s of overload instead of 1 s, since the first second's backlog is now accepted. Its limits are the same.
