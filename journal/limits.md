@@ -40,7 +40,7 @@ One limit at the entry to `kv/txn` was not built. A transaction is complete by t
 - The reads of writes have their own `MaxReadKeys`.
 - A writer with less than an equal share of the unary calls may exceed their limit by a quarter. A lone caller still gets all of it.
 - `MaxOutageWeight` now bounds the transactions that wait for a shard in an outage, as it does reads and lookups. The rest are refused after 0.2 s.
-- A transaction of more than eight keys needs one turn at each shard's window, not all of them open at once.
+- A light caller's transaction of more than eight keys needs one turn at each shard's window, not all of them open at once.
 - A loop's queues hold a second of its highest rate. Time bounds them on a slower loop: 1 s at a window, and 3 s in the inbox.
 
 ## 4. Nothing outlasts its cause
@@ -66,4 +66,12 @@ The store passes the cells that its filter drops to the scanner (`View.ScanBlock
 
 ## What remains
 
-@@REMAINS@@
+| Subject | State, and the next step |
+|---|---|
+| Expiry on busy servers (rule 3) | Open. Expiries fill only half of a window, on the servers' own coordinators. |
+| A new leader's first load (rule 6) | Open. It visits every order whose deadline is ahead, since a block has only an upper bound on its expiries. |
+| Scans for changes among rejections (rule 6) | Pages are bounded, but the whole listing reads every block with a recent fence. A block needs separate bounds for commits and fences, which is a new stored format. |
+| Cancellations of large carts (rule 2) | Each reserves 48 KiB, and can build about 200 KB (calculated). A batch should bound its open orders in bytes after their lookups, and queue the rest. |
+| Servers under large releases (rule 2) | A leader bounds its unapplied bytes for each shard, not for the server. |
+| Orders behind waiting reads while all servers are down (rule 3) | Not reproduced on one machine. |
+| One seeded test of every kind of call on real processes; the whole sale at four times the capacity | Not written; not measured. |

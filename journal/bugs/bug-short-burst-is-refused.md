@@ -12,4 +12,5 @@
 
 **Cost.** A lasting overload is recognized after up to 1 s instead of 0.4 s, so its first orders wait longer.
 
-**Changed test.** `TestInboxTakesABurstAndStaysShortUnderOverload` measures the wait after 2 s of overload instead of 1 s, since the first second's backlog is now accepted. Its limits are the same.
+**Changed tests.** `TestInboxTakesABurstAndStaysShortUnderOverload` measures the wait after 2 s of overload instead of 1 s, since the first second's backlog is now accepted. Its limits are the same.
+`TestOrdersAreRefusedOutsideALoopThatHasNoTime` sends 12,000 carts instead of 8,000, whose 816,000 keys must now be accepted. Its checks are the same.

@@ -175,7 +175,7 @@ var fastCommitRules = []weakenedRule{
 		{"kv/shard/leader.go", "case !l.machine.keys.Contains(", "case r.Op != kv.OpCloseAttempt && !l.machine.keys.Contains("},
 	}},
 	{"S24 a recovery outlives its leadership", "internal/kv/shard/TestRecoveryResultEndsWithTheLeadershipThatSawTheLock", []edit{
-		{"kv/shard/settlement.go", "l.post(func() { l.finishSettlement(", "l := l.machine.leader; l.post(func() { l.finishSettlement("},
+		{"kv/shard/resolution.go", "l.post(func() { l.finishResolution(", "l := l.machine.leader; l.post(func() { l.finishResolution("},
 	}},
 
 	{"S25 expiry does not wait for fast primary locks", expiryTest, []edit{

@@ -32,7 +32,7 @@ var safeDefaults = []weakenedRule{
 	{"late capture after a release", restoredHoldTest,
 		[]edit{{"orders/write/transition.go", "keyspace.Timestamp(order.CommitTs) > backupTS", "held.CommitTS > backupTS"}}},
 	{"cursor below suspended holds", restoredHoldTest,
-		[]edit{{"orders/expiry/scan.go", "e.minDroppedExpiry, e.minSuspendedExpiry}", "e.minDroppedExpiry}"}}},
+		[]edit{{"orders/expiry/scan.go", "e.minDroppedExpiry, e.minSuspendedExpiry,", "e.minDroppedExpiry,"}}},
 	{"late capture below the resumption", restoredHoldTest,
 		[]edit{{"orders/rules/transition.go", "append(mutations, newAddition(schema.SuspensionKey, -1))", "mutations"}}},
 }

@@ -15,6 +15,8 @@ const (
 	keyQueueShare = 280 << 10
 	// contestedLaneKeys is what an overloading caller may queue at a window for which others wait too.
 	contestedLaneKeys = 8 * laneQuantum
+	// A caller with more queued keys than maxLightCallerKeys must find all windows of a transaction open at once.
+	maxLightCallerKeys = 32 * laneQuantum
 	// prefetchDistance is how far a queue looks ahead. Its transactions have long left the CPU cache.
 	prefetchDistance = 8
 
@@ -209,7 +211,7 @@ func (a *Admission) pollQueue(now time.Duration, q *queue) {
 		if state != StateOpen && !q.window.isSuspect && !first.HasFailed() {
 			return
 		}
-		if state == StateOpen {
+		if state == StateOpen && a.keepsTurns(first) {
 			first.RecordTurn(q.window)
 		}
 		next := findQueue(now, first.Transaction, q.priority, q.window.MayExhaust)
@@ -219,6 +221,11 @@ func (a *Admission) pollQueue(now time.Duration, q *queue) {
 		a.removeFirst(q)
 		a.dispatch(now, first, next)
 	}
+}
+
+// keepsTurns bounds how far windows are exceeded. A whole backlog would otherwise pass each window at its first opening.
+func (a *Admission) keepsTurns(queued entry) bool {
+	return a.callerKeyCounts[queued.GetCaller()]-queued.keyCount <= maxLightCallerKeys
 }
 
 // shouldShed takes a queue whose window is in an outage. Each waiter holds a call or a batch that work for other shards needs.
