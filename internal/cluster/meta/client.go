@@ -214,6 +214,10 @@ func (c *Client) handleLeaderChange() {
 			c.send(open)
 		}
 	}
+	if !c.config.IsDirectoryLazy {
+		// The reply names a commit of the new term, which a rollback within the next poll interval would otherwise undo unseen.
+		c.requestFetch()
+	}
 }
 
 func (c *Client) findCall(id uint64) (index int, isFound bool) {
