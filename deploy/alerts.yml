@@ -14,8 +14,27 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer scrapes."
+      - alert: JorvikProcessRestarting
+        expr: changes(process_start_time_seconds{job="jorvik"}[10m]) >= 3
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has started {{ $value }} times in ten minutes. The end of its log before each start names the cause."
+      - alert: JorvikNoReadyGateway
+        expr: absent(jorvik_ready{role="gateway"} == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No gateway is ready, so no order can be placed. The /readyz of each names the cause."
+      - alert: JorvikLastingCondition
+        # A restart or a move has such conditions for a while.
+        expr: max by (code) (jorvik_conditions) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The condition {{ $labels.code }} has lasted five minutes. jorvik status or a /readyz has its message, and the runbook its action."
       - alert: JorvikNoMetadataLeader
-        expr: absent(jorvik_meta_is_leader == 1)
+        # A leader whose followers' disks have stalled keeps its title, but confirms nothing.
+        expr: absent(jorvik_meta_is_leader == 1 unless on (job, instance) jorvik_conditions{code="NO_METADATA_LEADER"})
         for: 15s
         labels: {severity: critical}
         annotations:
@@ -43,7 +62,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} shards have fewer than three live voters. Restart or replace the missing nodes, and stop no other."
+          summary: "{{ $value }} shards have fewer than three working voters. Restart or replace the missing nodes, and stop no other."
       - alert: JorvikServerDegraded
         expr: jorvik_degraded == 1
         for: 1m
@@ -189,6 +208,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+      - alert: JorvikCertificateReloadFailed
+        expr: increase(jorvik_certificate_reload_errors_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} could not load its new certificates, and would not start with them. Its log names the cause."
       - alert: JorvikTokenFileInvalid
         expr: increase(jorvik_token_reload_errors_total[1m]) > 0
         labels: {severity: critical}

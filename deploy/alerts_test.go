@@ -10,12 +10,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/base/metrics"
+	"github.com/jorvik-market/jorvik/internal/base/runbook"
+	"github.com/jorvik-market/jorvik/internal/serving/process"
 	_ "github.com/jorvik-market/jorvik/internal/tools/cli" // registers every metric
 )
 
 // An alert on a renamed metric or label value would never fire, and never fail.
 func TestAlertsUseExportedSeries(t *testing.T) {
-	families, err := prometheus.Gatherers{prometheus.DefaultGatherer, metrics.ServerRegistry, metrics.GatewayRegistry}.Gather()
+	health := prometheus.NewRegistry()
+	health.MustRegister(process.Health{Role: "gateway", ListWarnings: func() []string { return []string{runbook.NoMetadataLeader.Format("")} }})
+	families, err := prometheus.Gatherers{prometheus.DefaultGatherer, metrics.ServerRegistry, metrics.GatewayRegistry, health}.Gather()
 	require.NoError(t, err)
 	isExported := map[string]bool{}
 	for _, family := range families {

@@ -39,13 +39,32 @@ func listEventCases(counter string) []alertCase {
 	}
 }
 
+// listConditionCases returns a case for each code of a process or the cluster.
+func listConditionCases() (cases []alertCase) {
+	source, err := os.ReadFile("../internal/base/runbook/codes.go")
+	if err != nil {
+		panic(err)
+	}
+	for _, match := range regexp.MustCompile(`Code = (".*")`).FindAllSubmatch(source, -1) {
+		cases = append(cases, alertCase{"305s", inputSeries{fmt.Sprintf("jorvik_conditions{code=%s}", match[1]): "1+0x70"}})
+	}
+	return cases
+}
+
 func newSlowHistogram(name string) inputSeries {
 	return inputSeries{name + `_bucket{le="0.1"}`: "0+0x1000", name + `_bucket{le="1"}`: increasing, name + `_bucket{le="+Inf"}`: increasing}
 }
 
 var casesByAlert = map[string][]alertCase{
-	"JorvikProcessDown":           {{"70s", inputSeries{"up": "0+0x1000"}}},
-	"JorvikNoMetadataLeader":      {{"80s", inputSeries{"jorvik_meta_is_leader": "1+0x11 stale"}}},
+	"JorvikProcessDown":             {{"70s", inputSeries{"up": "0+0x1000"}}},
+	"JorvikProcessRestarting":       {{"40s", inputSeries{"process_start_time_seconds": "0 _ 10 _ 20 _ 30 _ 40"}}},
+	"JorvikNoReadyGateway":          {{"40s", inputSeries{`jorvik_ready{role="gateway"}`: "0+0x1000", `jorvik_ready{role="server"}`: constantOne}}},
+	"JorvikLastingCondition":        listConditionCases(),
+	"JorvikCertificateReloadFailed": {{"10s", inputSeries{"jorvik_certificate_reload_errors_total": increasing}}},
+	"JorvikNoMetadataLeader": {
+		{"80s", inputSeries{"jorvik_meta_is_leader": "1+0x11 stale"}},
+		{"20s", inputSeries{"jorvik_meta_is_leader": constantOne, `jorvik_conditions{code="NO_METADATA_LEADER"}`: constantOne}},
+	},
 	"JorvikShardsWithoutLeader":   {{"20s", inputSeries{"jorvik_meta_leaderless_shards": constantOne}}},
 	"JorvikCommitsMissing":        {{"15s", inputSeries{"jorvik_replica_shards_missing_commits": constantOne}}},
 	"JorvikClusterRolledBack":     {{"5m", inputSeries{"jorvik_gateway_rolled_back": "0 1 0+0x1000"}}},
@@ -114,7 +133,7 @@ func TestEachAlertFiresWithinASale(t *testing.T) {
 		}
 	}
 	tests += formatRuleTest(alertCase{"11m", inputSeries{
-		"up": constantOne, "jorvik_meta_is_leader": constantOne, "process_start_time_seconds": constantOne,
+		"up": constantOne, `jorvik_ready{role="gateway"}`: constantOne, "jorvik_meta_is_leader": constantOne, "process_start_time_seconds": constantOne,
 		"jorvik_meta_safe_point_timestamp_seconds": "0+0x1000", `jorvik_rare_path_total{path="replica_lost"}`: constantOne,
 	}}, "absent(ALERTS)")
 	testPath := filepath.Join(t.TempDir(), "tests.yml")

@@ -71,6 +71,9 @@ const (
 	RemovalUnconfirmed Code = "REMOVAL_UNCONFIRMED"
 )
 
+// BackupLagging is the condition of a continuous backup that has fallen behind.
+const BackupLagging Code = "BACKUP_LAGGING"
+
 // Conditions of a restored cluster.
 const (
 	RestoreUnfinished Code = "RESTORE_UNFINISHED"

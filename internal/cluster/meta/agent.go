@@ -26,6 +26,8 @@ const (
 	// leaderWaitHeartbeats is how many heartbeat intervals a restarted node waits for
 	// the leader before its own replicas alone decide whether it is ready.
 	leaderWaitHeartbeats = 10
+	// unreadyHeartbeats outlasts an election or a split, whose causes the node does not report.
+	unreadyHeartbeats = 10
 )
 
 // agent sends a node's heartbeats. The client's loop owns it, except for the atomics.
@@ -40,7 +42,7 @@ type agent struct {
 	reportVersion, acknowledgedVersion uint64
 	isSending, hasChange, isUnanswered bool
 	answeredAt, nextHeartbeatAt        time.Duration
-	activeUntil                        time.Duration
+	activeUntil, readyAt               time.Duration
 	timer                              loop.Timer
 	commitReporter                     commitReporter
 }
@@ -76,6 +78,9 @@ func (s *Server) CheckReady() error {
 	return s.client.addSilenceCause(runbook.NoMetadataLeader.Errorf("the metadata leader has not answered yet"))
 }
 
+// IsLeader reports whether the node has begun to lead the metadata group, and has not stopped.
+func (s *Server) IsLeader() bool { return s.oracle.Load() != nil }
+
 // StartDraining makes the node unready, so that placement sends it no leadership.
 func (s *Server) StartDraining() {
 	s.agent.isDraining.Store(true)
@@ -89,6 +94,7 @@ func (s *Server) NotifyChange() { s.client.loop.Post(s.agent.activate) }
 func (a *agent) start() {
 	s := a.server
 	a.incarnation, a.answeredAt = s.config.Runtime.Uint64()|1, s.config.Runtime.Now()
+	a.readyAt = a.answeredAt
 	sendNow := func() {
 		s.client.loop.Post(func() {
 			a.nextHeartbeatAt = 0
@@ -201,7 +207,13 @@ func (a *agent) handleReply(beat *heartbeat, answer heartbeatReply, err error) {
 
 func (a *agent) buildReport() NodeReport {
 	host := a.server.host
-	report := NodeReport{IsReady: a.isRecovered.Load() && !a.isDraining.Load() && host.CheckReadiness() == nil, Retired: host.ListRetiredShards()}
+	readinessErr := host.CheckReadiness()
+	report := NodeReport{IsReady: a.isRecovered.Load() && !a.isDraining.Load() && readinessErr == nil, Retired: host.ListRetiredShards()}
+	if config := &a.server.config; readinessErr == nil {
+		a.readyAt = config.Runtime.Now()
+	} else if config.Runtime.Now()-a.readyAt > unreadyHeartbeats*config.HeartbeatInterval {
+		report.UnreadyCode, _ = runbook.CutCode(readinessErr.Error())
+	}
 	report.HasDiskFault = host.HasDiskFault()
 	// A retired store gives way to a snapshot, and its size is not known.
 	if getUsableBytes := a.server.config.GetUsableBytes; getUsableBytes != nil && len(report.Retired) == 0 {

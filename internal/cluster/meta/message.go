@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/runbook"
 	"github.com/jorvik-market/jorvik/internal/cluster/directory"
 	"github.com/jorvik-market/jorvik/internal/network/health"
 	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
@@ -160,11 +161,13 @@ type heartbeat struct {
 // NodeReport is the part of a heartbeat that rarely changes.
 type NodeReport struct {
 	// Seeds is the node's --join list.
-	Seeds    []keyspace.Address `json:",omitzero"`
-	IsReady  bool
-	Replicas []ReplicaReport
-	Health   HealthReport       `json:",omitzero"`
-	Awaited  []keyspace.Address `json:",omitzero"`
+	Seeds   []keyspace.Address `json:",omitzero"`
+	IsReady bool
+	// UnreadyCode is the cause for which the replicas have been unready for unreadyHeartbeats, if they have.
+	UnreadyCode runbook.Code `json:",omitzero"`
+	Replicas    []ReplicaReport
+	Health      HealthReport       `json:",omitzero"`
+	Awaited     []keyspace.Address `json:",omitzero"`
 	// Retired lists the shards of which the node keeps a corrupt replica's files.
 	Retired      []keyspace.ShardID `json:",omitzero"`
 	HasDiskFault bool               `json:",omitzero"`

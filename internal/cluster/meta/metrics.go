@@ -1,6 +1,8 @@
 package meta
 
 import (
+	"slices"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
@@ -16,7 +18,7 @@ var (
 	isLeaderGauge         = newLeaderGauge("is_leader", "One.")
 	downNodes             = newLeaderGauge("down_nodes", "Nodes that send no heartbeats and are not decommissioned.")
 	leaderlessShards      = newLeaderGauge("leaderless_shards", "Shards without a live leader, and ranges without a shard.")
-	underReplicatedShards = newLeaderGauge("under_replicated_shards", "Shards with fewer than three live voters.")
+	underReplicatedShards = newLeaderGauge("under_replicated_shards", "Shards with fewer than three voters that store their entries.")
 	singleZoneShards      = newLeaderGauge("single_zone_shards", "Shards whose majority is in one of several zones.")
 	safePointSeconds      = newLeaderGauge("safe_point_timestamp_seconds", "Unix time of the garbage collection safe point.")
 
@@ -30,21 +32,14 @@ var (
 
 func updateLeaderMetrics(cluster placement.Cluster, safePoint keyspace.Timestamp, missingRangeCount int) {
 	var downCount, leaderlessCount, underReplicatedCount float64
-	isLive := make(map[keyspace.NodeID]bool, len(cluster.Nodes))
+	nodes := placement.IndexNodes(cluster.Nodes)
 	for _, node := range cluster.Nodes {
-		isLive[node.ID] = node.Health >= placement.Live
-		if !isLive[node.ID] && !node.IsDecommissioning {
+		if node.Health < placement.Live && !node.IsDecommissioning {
 			downCount++
 		}
 	}
 	for _, shard := range cluster.Shards {
-		liveVoterCount := 0
-		for _, member := range shard.Replicas {
-			if !member.IsLearner && isLive[member.NodeID] {
-				liveVoterCount++
-			}
-		}
-		if liveVoterCount < placement.ReplicationFactor {
+		if countWorkingVoters(&shard, nodes) < placement.ReplicationFactor {
 			underReplicatedCount++
 		}
 		if shard.Leader == "" {
@@ -56,6 +51,20 @@ func updateLeaderMetrics(cluster placement.Cluster, safePoint keyspace.Timestamp
 	leaderlessShards.Set(leaderlessCount + float64(missingRangeCount))
 	underReplicatedShards.Set(underReplicatedCount)
 	safePointSeconds.Set(float64(safePoint.Time().Unix()))
+}
+
+// countWorkingVoters counts a lagging voter only on a node that is ready, where load or distance explains the lag.
+func countWorkingVoters(shard *placement.Shard, nodes placement.NodeIndex) (count int) {
+	for _, voter := range shard.ListVoters() {
+		node := nodes[voter.Address]
+		if node == nil || node.ID != voter.NodeID || node.Health < placement.Live || node.HasDiskFault || slices.Contains(shard.Lost, voter.ID) {
+			continue
+		}
+		if node.Health == placement.Stable || !slices.Contains(shard.Lagging, voter.ID) {
+			count++
+		}
+	}
+	return count
 }
 
 func clearLeaderMetrics() {

@@ -56,6 +56,8 @@ type NodeStatus struct {
 	CorruptShards []keyspace.ShardID `json:",omitzero"`
 	// HasDiskFault reports a disk that is slow, stalled, full or failing.
 	HasDiskFault bool `json:",omitzero"`
+	// UnreadyCode is NodeReport.UnreadyCode.
+	UnreadyCode runbook.Code `json:",omitzero"`
 	// DecommissionWaits says why a decommissioning node still has replicas.
 	DecommissionWaits []string `json:",omitzero"`
 }
@@ -129,7 +131,7 @@ func (l *leader) getStatus() Status {
 		}
 		if node.IsLive {
 			node.IsDegraded, node.Suspects = l.isDegraded(record.Address), s.report.Health.Suspects
-			node.Awaited, node.HasDiskFault = s.report.Awaited, s.report.HasDiskFault
+			node.Awaited, node.HasDiskFault, node.UnreadyCode = s.report.Awaited, s.report.HasDiskFault, s.report.UnreadyCode
 			for _, hosted := range s.report.Replicas {
 				if hosted.hasDamage() {
 					node.CorruptShards = append(node.CorruptShards, hosted.ShardID)

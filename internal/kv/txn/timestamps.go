@@ -124,7 +124,7 @@ func (w *worker) requestTimestamps(interval time.Duration) {
 			w.isPrefetching = w.isPrefetching && prefetchCount == 0
 			if err != nil {
 				w.prefetchUses = 0 // Otherwise an idle worker would keep asking.
-				w.failTimestamps(batch, fmt.Errorf("%w: timestamp oracle: %w", ErrUnavailable, err))
+				w.failTimestamps(batch, fmt.Errorf("%w: %w", ErrUnavailable, err))
 				return
 			}
 			if prefetchCount > 0 {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/backup/continuous"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/runbook"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
@@ -41,14 +42,15 @@ func (g *Gateway) fetchStatus(request *jorvikv1.GetStatusRequest) (*jorvikv1.Get
 	}
 	cluster, err := awaitResult(ctx, getStatus)
 	if err != nil {
-		return nil, status.ErrNoMetadataLeader
+		return nil, status.ExplainSilence(g.CheckReady())
 	}
 	if request.ItemId != "" {
 		position := schema.GetStockPosition(request.ItemId)
 		cluster.Shards = slices.DeleteFunc(slices.Clone(cluster.Shards), func(shard meta.ShardStatus) bool { return !shard.Range.Contains(position) })
 	}
-	restoreNotices := make(chan string, 1)
-	go func() { restoreNotices <- g.fetchRestoreNotice() }()
+	restoreWarning, backupWarning := make(chan string, 1), make(chan string, 1)
+	go func() { restoreWarning <- g.fetchRestoreWarning() }()
+	go func() { backupWarning <- g.fetchBackupWarning() }()
 	response := status.BuildResponse(cluster)
 	runningAddresses := make(chan []keyspace.Address, 1)
 	g.metadata.ProbeSilentNodes(cluster.Nodes, func(addresses []keyspace.Address) { runningAddresses <- addresses })
@@ -59,7 +61,9 @@ func (g *Gateway) fetchStatus(request *jorvikv1.GetStatusRequest) (*jorvikv1.Get
 	case <-ctx.Done():
 	}
 	for index, shard := range cluster.Shards {
-		if message := response.Shards[index]; message.Error != "" && shard.BlockingError != "" {
+		if message := response.Shards[index]; message.Error == "" {
+			cluster.Shards[index].BlockingError = "" // The report is older than the shard's answer.
+		} else if shard.BlockingError != "" {
 			message.Error = shard.BlockingError
 		}
 	}
@@ -67,17 +71,35 @@ func (g *Gateway) fetchStatus(request *jorvikv1.GetStatusRequest) (*jorvikv1.Get
 	if request.CheckBalance {
 		status.SetBalance(response, cluster.BalanceWaits)
 	}
-	if notice := <-restoreNotices; notice != "" {
-		code := runbook.RestoreUnfinished
-		if response.IsExpirySuspended = notice == suspensionNotice; response.IsExpirySuspended {
-			code = runbook.ExpirySuspended
+	for _, warning := range []string{<-restoreWarning, <-backupWarning} {
+		if warning != "" {
+			response.Warnings, response.Causes = append(response.Warnings, warning), append(response.Causes, warning)
 		}
-		notice = code.Format(notice)
-		response.Warnings, response.Causes = append(response.Warnings, notice), append(response.Causes, notice)
 	}
+	response.IsExpirySuspended = slices.Contains(response.Warnings, runbook.ExpirySuspended.Format(suspensionNotice))
 	// The servers' addresses, zones and errors come from their flags and file names.
 	apicodec.ReplaceInvalidUTF8(response.ProtoReflect())
 	return response, nil
+}
+
+// fetchBackupWarning returns "" for a backup that is current, or whose coordinator does not answer.
+func (g *Gateway) fetchBackupWarning() string {
+	ctx, cancel := context.WithTimeout(context.Background(), statisticsTimeout)
+	defer cancel()
+	backup, _ := awaitResult(ctx, func(done func(*jorvikv1.ContinuousBackup, error)) {
+		continuous.Client{Metadata: g.metadata}.Get(nil, done)
+	})
+	return status.FormatBackupWarning(backup)
+}
+
+// listOwnWarnings returns the warnings that the metadata leader's metrics lack. JorvikBackupLagging covers the backup.
+func (g *Gateway) listOwnWarnings() []string {
+	if g.CheckReady() == nil {
+		if warning := g.fetchRestoreWarning(); warning != "" {
+			return []string{warning}
+		}
+	}
+	return nil
 }
 
 // collectLockStatistics asks the shards' leaders in parallel. The shards are

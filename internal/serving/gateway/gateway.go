@@ -158,7 +158,7 @@ func (g *Gateway) startServers() {
 	})
 	g.httpServer = httpapi.Start(httpapi.Config{
 		Listener: g.config.HTTPListener, TLS: g.config.Credentials.Public, Policy: g.policy, Traffic: g.traffic,
-		Logger: g.config.Logger, CheckReady: g.CheckReady,
+		Logger: g.config.Logger, CheckReady: g.CheckReady, ListWarnings: process.CacheWarnings(g.listOwnWarnings),
 		Orders: orders, Catalog: catalog, Admin: admin, WatchOrders: g.watchOrders, WatchItems: g.watchItems,
 		PlaceAuthorizedOrder: g.placeAuthorizedOrder, GetRunningSale: g.getRunningSale,
 	})

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -26,7 +27,7 @@ func TestStatusPageInBrowser(t *testing.T) {
 	f.createAccount("alice", 1000)
 	f.createItem(itemID, 9_007_199_254_740_994)
 	request := newOrder("o")
-	request.Lines[0].ItemId, request.SaleId, request.Amount = itemID, `<i id=injected>sale</i>`, 987
+	request.Lines[0].ItemId, request.SaleId, request.Amount = itemID, `<i id=injected>sale</i>`+strings.Repeat("W", 100), 987
 	f.placeOrder(request)
 
 	// Repeats keep the item among the hottest for as long as the browser needs.
@@ -49,6 +50,10 @@ func TestStatusPageInBrowser(t *testing.T) {
 	require.Contains(t, page.evaluateText(`document.querySelector(".summary").innerText`), "Committed per second\nthis gateway, with repeats")
 	require.Equal(t, "true true", page.evaluateText(`(document.documentElement.scrollWidth <= 390) + " " + (document.querySelector("#items td").clientWidth > 100)`),
 		"the page fits a narrow screen, and IDs stay readable")
+
+	page.evaluateText(`getSelection().selectAllChildren(document.querySelector("#nodes td")), ""`)
+	page.runAction(chromedp.Sleep(3 * time.Second)) // The table is refreshed at least every 2 s.
+	require.Equal(t, string(f.gateway.config.Seeds[0]), page.evaluateText(`getSelection().toString()`))
 }
 
 func TestStatusPageShowsNoFiguresWithoutAQuorum(t *testing.T) {
@@ -70,12 +75,12 @@ func TestStatusPageShowsNoFiguresWithoutAQuorum(t *testing.T) {
 
 // pageBackend serves the status page with figures that a test sets.
 type pageBackend struct {
-	traffic, status atomic.Pointer[string]
+	traffic, status, sale atomic.Pointer[string]
 }
 
 // ServeHTTP never answers a request whose figures are nil.
 func (b *pageBackend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	figures := map[string]*atomic.Pointer[string]{"/traffic.json": &b.traffic, "/v1/status": &b.status}[r.URL.Path]
+	figures := map[string]*atomic.Pointer[string]{"/traffic.json": &b.traffic, "/v1/status": &b.status, "/sale.json": &b.sale}[r.URL.Path]
 	if figures == nil {
 		http.FileServer(http.Dir("httpapi/page")).ServeHTTP(w, r)
 	} else if body := figures.Load(); body != nil {
@@ -145,4 +150,19 @@ func TestStatusPageGivesAnUnavailableClusterOneLine(t *testing.T) {
 	backend.status.Store(new("invalid JSON"))
 	content := page.waitForContent(">unavailable<", "The cluster figures are unavailable")
 	require.NotContains(t, content, "The item figures")
+}
+
+func TestStatusPageDimsOldTotals(t *testing.T) {
+	t.Parallel()
+	backend := new(pageBackend)
+	backend.setRates(1, 0, 0, 0)
+	backend.setStatus(t, &jorvikv1.GetStatusResponse{})
+	totals, err := protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true}.Marshal(&jorvikv1.SaleFigures{HeldUnits: 77})
+	require.NoError(t, err)
+	backend.sale.Store(new(fmt.Sprintf(`{"sale_id": "midnight", "age_ms": 50000, "totals": %s}`, totals)))
+	server := httptest.NewServer(backend)
+	t.Cleanup(server.Close)
+	page := startBrowser(t)
+	page.runAction(chromedp.Navigate(server.URL))
+	page.waitForContent(">77<", `data-source="sale" class="stale"`)
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/runbook"
 	"github.com/jorvik-market/jorvik/internal/orders/order"
 )
 
@@ -212,17 +213,17 @@ func guardRead[Response any](ctx context.Context, p *phaseGuard, read func() (*R
 	}
 }
 
-// fetchRestoreNotice returns the warning of an unfinished restore or a suspended expiry, or "".
+// fetchRestoreWarning returns the warning of an unfinished restore or a suspended expiry, or "".
 // The shards that do not answer have their own warning.
-func (g *Gateway) fetchRestoreNotice() string {
+func (g *Gateway) fetchRestoreWarning() string {
 	ctx, cancel := context.WithTimeout(context.Background(), statisticsTimeout)
 	defer cancel()
 	switch phase, _ := g.phase.getPhase(ctx); phase {
 	case order.PhaseRestoring:
-		return restoreNotice
+		return runbook.RestoreUnfinished.Format(restoreNotice)
 	case order.PhaseOpen:
 		if suspendedTS, _ := awaitResult(ctx, g.orders.GetSuspendedTS); suspendedTS != 0 {
-			return suspensionNotice
+			return runbook.ExpirySuspended.Format(suspensionNotice)
 		}
 	case order.PhaseEmpty:
 	}

@@ -64,6 +64,7 @@ type placementAnswer struct {
 }
 
 func (s orderServer) BatchPlaceOrders(ctx context.Context, request *jorvikv1.BatchPlaceOrdersRequest) (*jorvikv1.BatchPlaceOrdersResponse, error) {
+	budget.GetCall(ctx).OrderCount = len(request.Orders)
 	answers, err := invokeWrite(ctx, s.Gateway, security.RoleOrder, func(request *jorvikv1.BatchPlaceOrdersRequest, done func(*[]placementAnswer, error)) {
 		s.placeBatch(ctx, request.Orders, done)
 	}, request)

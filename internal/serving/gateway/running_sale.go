@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -12,7 +13,8 @@ import (
 )
 
 // After a summary for the status page, the next starts no sooner than minSaleRefreshDelay, and than
-// saleRefreshFactor times its duration. So the page takes a twentieth of a continuous scan, however many watch it.
+// saleRefreshFactor times the shorter of the last two durations, because one long summary has probably waited for a shard.
+// So the page takes about a twentieth of a continuous scan, however many watch it.
 const (
 	minSaleRefreshDelay = 2 * time.Second
 	saleRefreshFactor   = 19
@@ -26,6 +28,8 @@ type runningSale struct {
 	report        httpapi.SaleReport
 	isRefreshing  bool
 	nextRefreshAt time.Time
+	// lastDuration is that of the last successful summary of report.SaleID, or zero.
+	lastDuration time.Duration
 }
 
 // getReport returns at once, and starts a refresh for saleID if one is due.
@@ -39,11 +43,16 @@ func (r *runningSale) getReport(ctx context.Context, saleID string) httpapi.Sale
 		r.sumTotals(ctx, saleID, func(summary *jorvikv1.GetSaleSummaryResponse, err error) {
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
-			r.report = httpapi.SaleReport{SaleID: saleID, Totals: summary.GetTotals(), ReadAt: now, Error: status.Convert(err).Message()}
-			r.isRefreshing, r.nextRefreshAt = false, time.Now().Add(max(minSaleRefreshDelay, saleRefreshFactor*time.Since(now)))
-			if err != nil { // Its time was mostly a wait.
-				r.nextRefreshAt = time.Now().Add(max(minSaleRefreshDelay, time.Since(now)))
+			duration, formerDuration := time.Since(now), r.lastDuration
+			if r.report.SaleID != saleID {
+				formerDuration = 0
 			}
+			r.report = httpapi.SaleReport{SaleID: saleID, Totals: summary.GetTotals(), ReadAt: now, Error: status.Convert(err).Message()}
+			delay := duration // A failure's time was mostly a wait.
+			if r.lastDuration = formerDuration; err == nil {
+				delay, r.lastDuration = saleRefreshFactor*min(duration, cmp.Or(formerDuration, duration)), duration
+			}
+			r.isRefreshing, r.nextRefreshAt = false, time.Now().Add(max(minSaleRefreshDelay, delay))
 		})
 	}
 	if report.SaleID != saleID {

@@ -114,3 +114,21 @@ func TestViewersOfTheStatusPageShareOneSummary(t *testing.T) {
 		require.Nil(t, sale.getReport(t.Context(), "next").Totals)
 	})
 }
+
+func TestOneSummaryThatWaitedDoesNotDelayTheNext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		durations := []time.Duration{time.Millisecond, 3 * time.Second}
+		sale := runningSale{sumTotals: func(_ context.Context, _ string, done func(*jorvikv1.GetSaleSummaryResponse, error)) {
+			duration := time.Millisecond
+			if len(durations) > 0 {
+				duration, durations = durations[0], durations[1:]
+			}
+			time.AfterFunc(duration, func() { done(new(jorvikv1.GetSaleSummaryResponse), nil) })
+		}}
+		for range 100 {
+			sale.getReport(t.Context(), "sale")
+			time.Sleep(100 * time.Millisecond)
+		}
+		require.Less(t, time.Since(sale.getReport(t.Context(), "sale").ReadAt), 2*minSaleRefreshDelay)
+	})
+}

@@ -255,6 +255,12 @@ func (n *Node) Host() *replica.Host { return n.host }
 // Raft, so that another node may be stopped. Otherwise the error says why not.
 func (n *Node) CheckReady() error { return n.metaServer.CheckReady() }
 
+// IsMetadataLeader reports whether the node takes itself for the leader of the metadata group.
+func (n *Node) IsMetadataLeader() bool { return n.metaServer.IsLeader() }
+
+// GetStatus asks the metadata leader.
+func (n *Node) GetStatus(done func(meta.Status, error)) { n.metaClient.GetStatus(done) }
+
 // Drain hands over every leadership, and calls done once the node can stop
 // without failing a request.
 func (n *Node) Drain(done func()) {

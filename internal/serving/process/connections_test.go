@@ -49,7 +49,7 @@ func TestSilentConnectionsDisplaceNoHealthCheckOfAnotherSource(t *testing.T) {
 	for _, sourceCount := range []int{1, 1000} {
 		synctest.Test(t, func(t *testing.T) {
 			listener := make(pipeListener)
-			defer ServeMonitoringHTTP(listener, nil, NewMux(metrics.ServerRegistry, nil), 512*MiB, slog.Default()).Close()
+			defer ServeMonitoringHTTP(listener, nil, NewMux(metrics.ServerRegistry, nil, Health{}), 512*MiB, slog.Default()).Close()
 			var check net.Conn
 			for index := range 1000 {
 				if index == 800 {
@@ -91,7 +91,7 @@ func TestMonitoringServerClosesStalledConnectionsForAHealthCheck(t *testing.T) {
 	const limit = 16 * monitoringConnectionCost / silentConnectionCost
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	defer ServeMonitoringHTTP(listener, nil, NewMux(metrics.ServerRegistry, nil), limit*16*silentConnectionCost, slog.Default()).Close()
+	defer ServeMonitoringHTTP(listener, nil, NewMux(metrics.ServerRegistry, nil, Health{}), limit*16*silentConnectionCost, slog.Default()).Close()
 	stalled := make([]net.Conn, 2*limit)
 	for index := range stalled {
 		stalled[index], err = net.Dial("tcp", listener.Addr().String())

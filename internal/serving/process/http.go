@@ -26,12 +26,14 @@ type Check struct {
 }
 
 // NewMux returns the routes of every process: /healthz, /readyz, /metrics and /debug/pprof/.
-// /metrics exports roleMetrics and the default registry. Profiles need an admin token of authenticator.
-func NewMux(roleMetrics prometheus.Gatherer, authenticator *security.Authenticator, checks ...Check) *http.ServeMux {
-	mux := http.NewServeMux()
+// /metrics exports roleMetrics, health and the default registry. Profiles need an admin token of authenticator.
+func NewMux(roleMetrics prometheus.Gatherer, authenticator *security.Authenticator, health Health) *http.ServeMux {
+	mux, healthMetrics := http.NewServeMux(), prometheus.NewRegistry()
+	healthMetrics.MustRegister(health)
+	gatherers := prometheus.Gatherers{prometheus.DefaultGatherer, roleMetrics, healthMetrics}
 	mux.Handle("GET /healthz", newCheckHandler(nil))
-	mux.Handle("GET /readyz", newCheckHandler(checks))
-	mux.Handle("GET /metrics", limitScrapes(promhttp.HandlerFor(prometheus.Gatherers{prometheus.DefaultGatherer, roleMetrics}, promhttp.HandlerOpts{})))
+	mux.Handle("GET /readyz", newCheckHandler(health.Checks))
+	mux.Handle("GET /metrics", limitScrapes(promhttp.HandlerFor(gatherers, promhttp.HandlerOpts{})))
 	for name, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
 		mux.Handle("GET /debug/pprof/"+name, requireLocalClient(requireAdminToken(authenticator, handler)))
 	}

@@ -31,7 +31,7 @@ func serveRequest(handler http.Handler, url, remoteAddress string, header http.H
 
 func TestReadinessNamesFailedCheck(t *testing.T) {
 	diskErr := errors.New("no space left")
-	mux := NewMux(metrics.ServerRegistry, nil, Check{"joined", func() error { return nil }}, Check{"disk", func() error { return diskErr }})
+	mux := NewMux(metrics.ServerRegistry, nil, Health{Checks: []Check{{"joined", func() error { return nil }}, {"disk", func() error { return diskErr }}}})
 	response := serveRequest(mux, "/readyz", "", nil)
 	require.Equal(t, http.StatusServiceUnavailable, response.Code)
 	require.Equal(t, "disk: no space left\n", response.Body.String())
@@ -42,7 +42,7 @@ func TestReadinessNamesFailedCheck(t *testing.T) {
 
 func TestProfilesAreLocal(t *testing.T) {
 	const local, url = "127.0.0.1:50000", "http://127.0.0.1:7401/debug/pprof/goroutine"
-	mux := NewMux(metrics.ServerRegistry, nil)
+	mux := NewMux(metrics.ServerRegistry, nil, Health{})
 	require.Equal(t, http.StatusOK, serveRequest(mux, url, local, nil).Code)
 	require.Equal(t, http.StatusForbidden, serveRequest(mux, url, "192.0.2.1:50000", nil).Code)
 	require.Equal(t, http.StatusForbidden, serveRequest(mux, url, local, http.Header{"X-Forwarded-For": {"192.0.2.1"}}).Code)
@@ -60,7 +60,7 @@ func TestProfilesNeedAdminToken(t *testing.T) {
 	orderHeader, adminHeader := createHeader(security.RoleOrder), createHeader(security.RoleAdmin)
 	authenticator, err := security.Options{}.LoadAuthenticator(tokenFile)
 	require.NoError(t, err)
-	mux := NewMux(metrics.ServerRegistry, authenticator)
+	mux := NewMux(metrics.ServerRegistry, authenticator, Health{})
 	for _, name := range []string{"", "goroutine", "heap", "profile", "trace"} {
 		require.Equal(t, http.StatusUnauthorized, serveRequest(mux, url+name, local, nil).Code, name)
 		require.Equal(t, http.StatusForbidden, serveRequest(mux, url+name, local, orderHeader).Code, name)
@@ -79,7 +79,7 @@ func TestMetricsOverTLSIncludeRarePaths(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
-	defer ServeHTTP(listener, credentials.Public, NewMux(metrics.ServerRegistry, nil), HTTPHooks{}, slog.Default()).Close()
+	defer ServeHTTP(listener, credentials.Public, NewMux(metrics.ServerRegistry, nil, Health{}), HTTPHooks{}, slog.Default()).Close()
 
 	pathTest.Record()
 	client := http.Client{Transport: &http.Transport{TLSClientConfig: clientTLS}}

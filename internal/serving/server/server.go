@@ -91,7 +91,10 @@ func Run(ctx context.Context, config Config) error {
 		}
 		return err
 	}}
-	mux := process.NewMux(metrics.ServerRegistry, config.Authenticator, readiness, process.Check{Name: "certificate", Run: config.Credentials.CheckExpiry})
+	mux := process.NewMux(metrics.ServerRegistry, config.Authenticator, process.Health{
+		Role: "server", Checks: []process.Check{readiness, {Name: "certificate", Run: config.Credentials.CheckExpiry}},
+		ListWarnings: process.CacheWarnings(func() []string { return listClusterWarnings(opened.Load()) }),
+	})
 	httpServer := process.ServeMonitoringHTTP(config.HTTPListener, config.Credentials.Public, mux, config.MemoryBudget, config.Logger)
 	defer httpServer.Close()
 

@@ -26,8 +26,10 @@ type Call struct {
 	RetainedCost int64
 	// Caller is nil without a valid token.
 	Caller *Caller
-	// Refusals is nil unless the call places an order.
-	Refusals interface{ CountRefusal() }
+	// Refusals is nil unless the call places orders.
+	Refusals interface{ CountRefusals(orderCount int) }
+	// OrderCount is the number of those orders, or 0 before they have been decoded. A refusal then counts as one.
+	OrderCount int
 }
 
 type callKey struct{}
@@ -60,7 +62,7 @@ func (c *Call) Open(ctx context.Context, connection *Connection, fixedCost, wind
 // RecordRefusal returns err, and counts it if it refuses an order. Later answers are counted with their latency.
 func (c *Call) RecordRefusal(err error) error {
 	if c.Refusals != nil && (status.Code(err) == codes.ResourceExhausted || errors.Is(err, ErrHealthOnly)) {
-		c.Refusals.CountRefusal()
+		c.Refusals.CountRefusals(max(c.OrderCount, 1))
 	}
 	return err
 }

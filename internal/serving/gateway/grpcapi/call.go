@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"slices"
 	"sync/atomic"
 
 	"google.golang.org/grpc"
@@ -23,6 +24,10 @@ import (
 	"github.com/jorvik-market/jorvik/internal/serving/gateway/budget"
 )
 
+var placementMethods = []string{
+	jorvikv1.OrderService_PlaceOrder_FullMethodName, jorvikv1.OrderService_BatchPlaceOrders_FullMethodName, jorvikv1.OrderService_PlaceOrders_FullMethodName,
+}
+
 // RegisterService makes each call of service run on a call. An interceptor would run only
 // after a unary request has been read and decoded.
 func (s *Server) RegisterService(service *grpc.ServiceDesc, implementation any) {
@@ -30,7 +35,7 @@ func (s *Server) RegisterService(service *grpc.ServiceDesc, implementation any) 
 	converted.Methods, converted.Streams = nil, nil
 	addMethod := func(method grpc.StreamDesc) {
 		handler, isHealthCheck := method.Handler, service.ServiceName == healthpb.Health_ServiceDesc.ServiceName
-		isPlacement := "/"+service.ServiceName+"/"+method.StreamName == jorvikv1.OrderService_PlaceOrder_FullMethodName
+		isPlacement := slices.Contains(placementMethods, "/"+service.ServiceName+"/"+method.StreamName)
 		method.Handler = func(server any, stream grpc.ServerStream) (err error) {
 			call := &call{
 				ServerStream: stream, server: s, windowSize: s.policy.Budget.Limits.WindowSize,

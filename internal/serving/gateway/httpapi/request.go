@@ -79,7 +79,7 @@ func (h *requestMemory) serveWith(next http.Handler, w http.ResponseWriter, r *h
 	}
 	if h.IsHealthCheck = isHealthPath(r.URL.Path) || r.URL.Path == "/metrics"; h.IsHealthCheck {
 		h.Class = budget.ClassPublic
-	} else if h.Class == budget.ClassWriter && r.Method == http.MethodPost && r.URL.Path == "/v1/orders" {
+	} else if h.Class == budget.ClassWriter && r.Method == http.MethodPost && (r.URL.Path == "/v1/orders" || r.URL.Path == batchPlacementPath) {
 		h.Refusals = h.server.Traffic
 	}
 	if err := h.Open(r.Context(), connection.Connection, fixedCost, getHTTPWindowSize(r)); err != nil {

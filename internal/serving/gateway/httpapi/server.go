@@ -42,6 +42,8 @@ type Config struct {
 	Logger   *slog.Logger
 	// CheckReady gives the answer of /readyz.
 	CheckReady func() error
+	// ListWarnings is process.Health.ListWarnings.
+	ListWarnings func() []string
 	// GetRunningSale must not wait for the cluster.
 	GetRunningSale func() SaleReport
 
@@ -90,7 +92,9 @@ func (s *Server) Shutdown(ctx context.Context) {
 }
 
 func (s *Server) newHandler() http.Handler {
-	mux := process.NewMux(metrics.GatewayRegistry, s.Policy.Authenticator, process.Check{Name: "gateway", Run: s.CheckReady})
+	mux := process.NewMux(metrics.GatewayRegistry, s.Policy.Authenticator, process.Health{
+		Role: "gateway", Checks: []process.Check{{Name: "gateway", Run: s.CheckReady}}, ListWarnings: s.ListWarnings,
+	})
 	mux.HandleFunc("GET /openapi.json", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
 		_, _ = io.WriteString(w, jorvikv1.OpenAPI)

@@ -60,8 +60,8 @@ func (s *Server) newTranscoder() http.Handler {
 	_ = jorvikv1.RegisterOrderServiceHandlerServer(context.Background(), mux, s.Orders)
 	_ = jorvikv1.RegisterCatalogServiceHandlerServer(context.Background(), mux, s.Catalog)
 	_ = jorvikv1.RegisterAdminServiceHandlerServer(context.Background(), mux, s.Admin)
-	registerWatch(mux, "/v1/orders:watch", s.WatchOrders)
-	registerWatch(mux, watchItemsPath, s.WatchItems)
+	registerWatch(mux, "/v1/orders:watch", jorvikv1.OrderService_WatchOrders_FullMethodName, s.WatchOrders)
+	registerWatch(mux, watchItemsPath, jorvikv1.CatalogService_WatchItems_FullMethodName, s.WatchItems)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case r.ContentLength > jorvikv1.MaxMessageSize:

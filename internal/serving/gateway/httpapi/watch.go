@@ -31,15 +31,16 @@ func registerWatch[Request, Response any, RequestMessage interface {
 }, ResponseMessage interface {
 	*Response
 	proto.Message
-}](mux *runtime.ServeMux, path string, method watchMethod[Request, Response]) {
+}](mux *runtime.ServeMux, path, methodName string, method watchMethod[Request, Response]) {
 	// It fails only for a malformed path.
 	_ = mux.HandlePath(http.MethodGet, path, func(w http.ResponseWriter, r *http.Request, _ map[string]string) {
 		request := new(Request)
-		ctx, err := runtime.AnnotateIncomingContext(r.Context(), mux, r, path)
+		ctx, err := runtime.AnnotateIncomingContext(r.Context(), mux, r, methodName)
 		if err == nil {
 			err = cmp.Or(r.ParseForm(), runtime.PopulateQueryParameters(RequestMessage(request), r.Form, utilities.NewDoubleArray(nil)))
 		}
 		if err != nil {
+			getCallResult(r.Context()).code = codes.InvalidArgument
 			writeError(w, http.StatusBadRequest, status.New(codes.InvalidArgument, status.Convert(err).Message()))
 			return
 		}
@@ -47,7 +48,7 @@ func registerWatch[Request, Response any, RequestMessage interface {
 		err = method(ctx, request, func(response *Response) error {
 			return stream.writeLine("result", ResponseFormat, ResponseMessage(response))
 		})
-		if !stream.hasBegun {
+		if getCallResult(ctx).code = status.Code(err); !stream.hasBegun {
 			writeCallError(w, err)
 			return
 		}

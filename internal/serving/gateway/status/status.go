@@ -18,6 +18,20 @@ import (
 var ErrNoMetadataLeader = status.Error(codes.Unavailable, runbook.NoMetadataLeader.Format(
 	"the metadata group has no reachable leader; each server's /readyz names the nodes that it waits for"))
 
+// ExplainSilence returns the error of a status request that the metadata group has not answered. readinessErr, the
+// gateway's own, replaces ErrNoMetadataLeader if it names a fault of the gateway.
+func ExplainSilence(readinessErr error) error {
+	if readinessErr == nil {
+		return ErrNoMetadataLeader
+	}
+	switch code, _ := runbook.CutCode(readinessErr.Error()); code {
+	case runbook.WrongCluster, runbook.ClusterReplaced, runbook.ClusterRolledBack, runbook.CertificateExpired, runbook.CertificateRejected:
+		return status.Error(codes.Unavailable, readinessErr.Error())
+	default:
+		return ErrNoMetadataLeader
+	}
+}
+
 // BuildResponse converts cluster, without warnings and without the statistics of the shards' leaders.
 func BuildResponse(cluster meta.Status) *jorvikv1.GetStatusResponse {
 	response := &jorvikv1.GetStatusResponse{ClusterId: fmt.Sprint(cluster.ClusterID), MetaLeader: string(cluster.Meta.Leader)}

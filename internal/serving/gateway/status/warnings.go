@@ -1,10 +1,12 @@
 package status
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
@@ -20,10 +22,49 @@ func AddWarnings(response *jorvikv1.GetStatusResponse, cluster meta.Status, ownS
 	warnings := slices.Concat(
 		listRepairWarnings(cluster), listAvailabilityWarnings(response),
 		listDegradationWarnings(cluster, ownSuspects), listZoneWarnings(cluster))
+	warnings = append(warnings, listReadinessWarnings(cluster, warnings)...)
 	for _, each := range warnings {
 		response.Warnings = append(response.Warnings, each.code.Format(each.text))
 	}
 	response.Causes = mergeWarnings(warnings)
+}
+
+// ListWarnings returns the warnings that follow from cluster alone, without a request to any shard or node.
+func ListWarnings(cluster meta.Status) []string {
+	response := BuildResponse(cluster)
+	for _, shard := range response.Shards {
+		if shard.Leader == "" {
+			shard.Error = "no leader"
+		}
+	}
+	AddWarnings(response, cluster, nil)
+	return response.Warnings
+}
+
+// listReadinessWarnings reports each unready node whose code none of reported has.
+func listReadinessWarnings(cluster meta.Status, reported []warning) (warnings []warning) {
+	for _, node := range cluster.Nodes {
+		code := node.UnreadyCode
+		if code != "" && !slices.ContainsFunc(reported, func(each warning) bool { return each.code == code }) {
+			warnings = append(warnings, newNodeWarning(code, string(node.Address),
+				"is not ready, and may lack commits; see its /readyz, and stop no other node",
+				fmt.Sprintf("are not ready with %s, and may lack commits; see their /readyz, and stop no other node", code)))
+		}
+	}
+	return warnings
+}
+
+// maxBackupLag is the documented bound.
+const maxBackupLag = 10 * time.Second
+
+// FormatBackupWarning returns "" unless backup, which may be nil, runs and lacks more than maxBackupLag. A first base may take longer.
+func FormatBackupWarning(backup *jorvikv1.ContinuousBackup) string {
+	lag := time.Duration(backup.GetLagMs()) * time.Millisecond
+	if lag <= maxBackupLag || backup.RecoverableUntil == nil && backup.Error == "" {
+		return ""
+	}
+	return runbook.BackupLagging.Format(fmt.Sprintf("the continuous backup lacks the last %s: %s",
+		lag.Round(time.Second), cmp.Or(backup.Error, "no step has failed")))
 }
 
 // newBlockedShardWarning splits blockingError, which has the form "[CODE] REASON: DETAIL; REMEDY", or lacks the detail.

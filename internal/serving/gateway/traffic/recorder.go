@@ -98,7 +98,7 @@ type ItemRate struct {
 type Report struct {
 	Samples  []Sample   `json:"samples"`
 	HotItems []ItemRate `json:"hot_items"`
-	// SaleID is that of the latest orders that had one.
+	// SaleID is that of a share of the latest orders that had one.
 	SaleID string `json:"sale_id"`
 }
 
@@ -124,6 +124,8 @@ type Recorder struct {
 	// saleID is that of most of the last interval's sampled orders, if one has a majority. saleLead is its lead in that vote.
 	saleID   string
 	saleLead int
+	// These count the sampled orders of report.SaleID and of all sales, and decay with each interval.
+	reportedSaleCount, saleOrderCount float64
 }
 
 // NewRecorder returns a recorder whose first interval starts now.
@@ -136,8 +138,8 @@ func NewRecorder() *Recorder {
 	return r
 }
 
-// CountRefusal records an order that was refused before it was read.
-func (r *Recorder) CountRefusal() { r.results[resultRefused].Add(1) }
+// CountRefusals records the orders of a call that was refused as a whole.
+func (r *Recorder) CountRefusals(orderCount int) { r.results[resultRefused].Add(uint64(orderCount)) }
 
 // Tally sums answers that are sent together, so that they update the recorder's shared counters once.
 type Tally struct {
@@ -237,6 +239,11 @@ func classifyError(err error) ResultKind {
 func (r *Recorder) SampleItems(request *jorvikv1.PlaceOrderRequest) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if request.SaleId != "" {
+		if r.saleOrderCount++; request.SaleId == r.report.SaleID {
+			r.reportedSaleCount++
+		}
+	}
 	switch {
 	case request.SaleId == "":
 	case request.SaleId == r.saleID:
@@ -263,7 +270,7 @@ func (r *Recorder) CloseSample(now time.Time) {
 	r.mutex.Lock()
 	itemCounts, samples := r.itemCounts, r.report.Samples
 	r.itemCounts = make(map[string]*int, len(itemCounts))
-	r.report.SaleID, r.saleLead = r.saleID, 0
+	r.selectReportedSale()
 	r.mutex.Unlock()
 	orderMetrics.addCounts(&counts)
 
@@ -283,6 +290,15 @@ func (r *Recorder) CloseSample(now time.Time) {
 	r.mutex.Lock()
 	r.report.Samples, r.report.HotItems = report.Samples, report.HotItems
 	r.mutex.Unlock()
+}
+
+// selectReportedSale keeps the reported sale while it has a share of the recent orders, so that concurrent sales do not alternate.
+func (r *Recorder) selectReportedSale() {
+	const minShare, decay = 0.05, 0.7
+	if r.reportedSaleCount < minShare*r.saleOrderCount && r.report.SaleID != r.saleID {
+		r.report.SaleID, r.reportedSaleCount = r.saleID, r.saleOrderCount
+	}
+	r.saleLead, r.reportedSaleCount, r.saleOrderCount = 0, decay*r.reportedSaleCount, decay*r.saleOrderCount
 }
 
 // updateItemRates updates the items' moving averages, and returns the highest.

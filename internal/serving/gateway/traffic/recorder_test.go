@@ -67,3 +67,23 @@ func TestInvalidItemOfARefusedOrderIsNoHotItem(t *testing.T) {
 func newItemOrder(itemID string) *jorvikv1.PlaceOrderRequest {
 	return &jorvikv1.PlaceOrderRequest{Lines: []*jorvikv1.OrderLine{{ItemId: itemID, Quantity: 1}}}
 }
+
+func TestReportedSaleChangesOnlyOnceItsOrdersHaveStopped(t *testing.T) {
+	recorder := NewRecorder()
+	runInterval := func(saleIDs ...string) string {
+		for _, saleID := range saleIDs {
+			recorder.SampleItems(&jorvikv1.PlaceOrderRequest{SaleId: saleID})
+		}
+		recorder.CloseSample(time.Now())
+		return recorder.GetReport().SaleID
+	}
+	require.Equal(t, "a", runInterval("a", "a", "b"))
+	for range 20 {
+		require.Equal(t, "a", runInterval("a", "b", "b"))
+		require.Equal(t, "a", runInterval())
+	}
+	for range 10 {
+		runInterval("b", "b", "b")
+	}
+	require.Equal(t, "b", runInterval())
+}

@@ -8,6 +8,8 @@ const REQUEST_TIMEOUT_MS = 8000;
 // During an outage the gateway takes 1 to 5 s to report it, so a status request that is open for longer ends "healthy".
 const OVERDUE_REQUEST_MS = 750;
 const STALE_FIGURES_MS = 4000;
+// A summary is renewed after 2 s at the earliest, and two polls pass until it is shown.
+const STALE_SALE_MS = 6000;
 const FAILURE_SAMPLE_COUNT = 3;
 // From these shares of failed orders on, the state is at best "degraded" and "failing".
 const DEGRADED_SHARE = 0.01;
@@ -60,11 +62,24 @@ function renderTable(id, rows, columns, { isBad = () => false, emptyText = "" } 
   };
   const body = rows.map((row) =>
     createRow(columns.map(([, getText, className]) => createElement("td", getText(row), className)), isBad(row) ? "bad" : ""));
-  getElement(id).replaceChildren(
+  updateChildren(getElement(id), [
     createRow(columns.map(([title, , className]) => createElement("th", title, className))),
     ...(body.length ? body : [createRow([createElement("td", emptyText, "muted")])]),
-  );
+  ]);
 }
+
+// updateChildren is replaceChildren that keeps unchanged nodes, and with them a text selection.
+function updateChildren(parent, children) {
+  children.forEach((child, index) => {
+    const current = parent.childNodes[index];
+    if (!current) parent.append(child);
+    else if (child.hasChildNodes() && current.cloneNode().isEqualNode(child.cloneNode())) updateChildren(current, [...child.childNodes]);
+    else if (!current.isEqualNode(child)) current.replaceWith(child);
+  });
+  while (parent.childNodes.length > children.length) parent.lastChild.remove();
+}
+
+const setText = (id, text) => updateChildren(getElement(id), [document.createTextNode(text)]);
 
 // roundAxisStep returns the smallest of 1, 2 or 5 times a power of ten that is at least value.
 function roundAxisStep(value) {
@@ -164,18 +179,19 @@ async function refreshSale() {
     return { error: error.message };
   });
   const age = sale.totals && `cluster, ${(sale.age_ms / 1000).toFixed(0)} s old`;
-  getElement("sale-note").textContent = [sale.sale_id, age].filter(Boolean).join(" · ");
+  setText("sale-note", [sale.sale_id, age].filter(Boolean).join(" · "));
   renderTable("sale", sale.totals ? SALE_CATEGORIES : [], [
     ["State", (category) => category],
     ["Units", (category) => formatCount(sale.totals[`${category}_units`]), "number"],
     ["Amount", (category) => formatCount(sale.totals[`${category}_amount`]), "number"],
   ], { emptyText: sale.error || (sale.sale_id ? "Waiting for the first summary." : "No order with a sale_id has reached this gateway.") });
+  return { ageMs: sale.age_ms };
 }
 
 async function refreshCluster() {
   const cluster = await fetchJSON("v1/status");
   const { nodes, shards } = cluster;
-  getElement("identity").textContent = `cluster ${cluster.cluster_id} · version ${cluster.cluster_version} · gateway ${location.host}`;
+  setText("identity", `cluster ${cluster.cluster_id} · version ${cluster.cluster_version} · gateway ${location.host}`);
   getElement("live-nodes").textContent = `${nodes.filter((node) => node.live).length} / ${nodes.length}`;
   getElement("available-shards").textContent = `${shards.filter((shard) => !shard.error).length} / ${shards.length}`;
   getElement("lock-count").textContent = formatCount(cluster.lock_count);
@@ -214,20 +230,19 @@ const BADGE_CLASSES = { healthy: "good", connecting: "", "no answer": "uncertain
 // Replacing unchanged warnings would repeat the alert in a screen reader, and clear a text selection.
 function renderHealth(state, warnings) {
   Object.assign(getElement("health"), { textContent: state, className: `badge ${BADGE_CLASSES[state] ?? "bad"}` });
-  const list = getElement("warnings");
-  if (list.children.length === warnings.length && warnings.every((warning, index) => list.children[index].textContent === warning)) return;
-  list.replaceChildren(...warnings.map((warning) => createElement("li", warning)));
+  updateChildren(getElement("warnings"), warnings.map((warning) => createElement("li", warning)));
 }
 
-// result is that of the last refresh. figuresAt is the start of the refresh whose figures are shown, and
-// requestedAt that of the open one. Each is null if there is none.
-const createSource = () => ({ result: null, figuresAt: null, requestedAt: null });
-const sources = { traffic: createSource(), item: createSource(), sale: createSource(), cluster: createSource() };
+// result is that of the last refresh. figuresAt is the time of the figures that are shown, and
+// requestedAt the start of the open refresh. outage describes the failures since the last success, and recoveredAt
+// is the end of the last outage. Each is null if there is none.
+const createSource = (maxAgeMs = STALE_FIGURES_MS) => ({ result: null, figuresAt: null, requestedAt: null, outage: null, recoveredAt: null, maxAgeMs });
+const sources = { traffic: createSource(), item: createSource(), sale: createSource(STALE_SALE_MS), cluster: createSource() };
 let wasTokenAccepted = false;
 let isTokenRefused = false;
 
 const getElapsed = (time) => (time === null ? 0 : performance.now() - time);
-const isStale = (source) => getElapsed(source.figuresAt) > STALE_FIGURES_MS;
+const isStale = (source) => getElapsed(source.figuresAt) > source.maxAgeMs;
 
 function chooseState(warnings) {
   const { cluster, traffic } = sources;
@@ -240,9 +255,12 @@ function chooseState(warnings) {
 
 function renderResults() {
   if (isTokenRefused) return;
-  // The warning of an unavailable cluster also explains why its items cannot be read.
+  // The warning of an unavailable cluster also explains why its items cannot be read. An item read fails sooner than
+  // the status, and recovers later, so its error counts only between two successful status requests.
   const { traffic, item, cluster } = sources;
-  const warnings = (cluster.result?.isAvailable ? [traffic, item, cluster] : [traffic, cluster]).flatMap((source) => source.result?.warnings ?? []);
+  const isItemErrorUnexplained = cluster.result?.isAvailable && cluster.figuresAt > item.outage?.startedAt &&
+    item.outage.lastRequestAt > (cluster.recoveredAt ?? 0);
+  const warnings = (isItemErrorUnexplained ? [traffic, item, cluster] : [traffic, cluster]).flatMap((source) => source.result?.warnings ?? []);
   renderHealth(chooseState(warnings), warnings);
   const formatAge = ({ figuresAt }) => (figuresAt === null ? "unavailable" : `${(getElapsed(figuresAt) / 1000).toFixed(1)} s old`);
   getElement("age").textContent = `cluster figures ${formatAge(cluster)} · traffic figures ${formatAge(traffic)}`;
@@ -267,7 +285,8 @@ async function pollSource(name, refresh, getDelay) {
     source.requestedAt = performance.now();
     try {
       source.result = await refresh();
-      source.figuresAt = source.requestedAt;
+      if (source.outage) Object.assign(source, { outage: null, recoveredAt: performance.now() });
+      source.figuresAt = source.requestedAt - (source.result?.ageMs ?? 0);
       wasTokenAccepted ||= name === "traffic" || name === "cluster"; // The others may succeed without an answer.
     } catch (error) {
       if (error instanceof LoginError) requestLogin(error);
@@ -275,6 +294,7 @@ async function pollSource(name, refresh, getDelay) {
       const warning = `[FIGURES_UNAVAILABLE] The ${name} figures are unavailable: ${error.message}`;
       source.result = { warnings: [warning], isAvailable: false };
       source.figuresAt = null;
+      source.outage = { startedAt: source.outage?.startedAt ?? performance.now(), lastRequestAt: source.requestedAt };
     }
     const delay = getDelay(getElapsed(source.requestedAt));
     source.requestedAt = null;
