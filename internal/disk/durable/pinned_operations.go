@@ -124,9 +124,13 @@ func (p *PinnedFS) List(path string) ([]string, error) { return callResolved(p, 
 // Stat implements vfs.FS.
 func (p *PinnedFS) Stat(path string) (vfs.FileInfo, error) { return callResolved(p, path, p.FS.Stat) }
 
-// GetDiskUsage implements vfs.FS.
+// GetDiskUsage implements vfs.FS. It fails for a file system without a size, such as an unlimited tmpfs, which would seem full.
 func (p *PinnedFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
-	return callResolved(p, path, p.FS.GetDiskUsage)
+	usage, err := callResolved(p, path, p.FS.GetDiskUsage)
+	if err == nil && usage.TotalBytes == 0 {
+		err = &fs.PathError{Op: "statfs", Path: path, Err: errors.ErrUnsupported}
+	}
+	return usage, err
 }
 
 // namedFile reports errors under its unresolved path.

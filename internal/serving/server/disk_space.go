@@ -24,7 +24,7 @@ type diskSpaceMonitor struct{ usableBytes atomic.Pointer[int64] }
 func (m *diskSpaceMonitor) watchDirectory(ctx context.Context, fileSystem vfs.FS, directory string) {
 	for ticks := time.Tick(diskSpaceInterval); ; {
 		// Some file systems report no size.
-		if usage, err := fileSystem.GetDiskUsage(directory); err == nil && usage.TotalBytes > 0 {
+		if usage, err := fileSystem.GetDiskUsage(directory); err == nil {
 			m.usableBytes.Store(new(computeUsableBytes(usage)))
 		}
 		select {
