@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/testkit/prerequisite"
 	"github.com/jorvik-market/jorvik/internal/tools/localcluster"
 )
@@ -25,9 +26,10 @@ type release struct {
 }
 
 var releases = []release{
-	{"71cff9ed5d12a65e5a1fc3945eb77b14a46318ff", 1, "it has protocol version 4, expected 1"},
-	{"838b2c34579b1400ffe07c8cceecbaca9647350f", 2, "its cluster requires version 4, but this binary supports only version 2"},
-	{"09c3f7908ef01f8d702960a1232636a456a71683", 3, "its cluster requires version 4, but this binary supports only version 3"},
+	{"71cff9ed5d12a65e5a1fc3945eb77b14a46318ff", 1, "it has protocol version 5, expected 1"},
+	{"838b2c34579b1400ffe07c8cceecbaca9647350f", 2, "its cluster requires version 5, but this binary supports only version 2"},
+	{"09c3f7908ef01f8d702960a1232636a456a71683", 3, "its cluster requires version 5, but this binary supports only version 3"},
+	{"c79685697ef0db961d3890fbcded0f3dec8b36e4", 4, "it has version 5, but this binary has version 4"},
 }
 
 // forEachRelease runs test as a subtest with each release and the path of its binary.
@@ -76,6 +78,9 @@ func TestFullStopUpgrade(t *testing.T) {
 			require.NoError(t, s.SetBinary(straggler, *binaryPath))
 			s.restartAndWait(straggler)
 			s.waitUntilReplicated()
+			s.waitForStatus("the cluster has this binary's version", "", func(status *jorvikv1.GetStatusResponse) bool {
+				return status.ClusterVersion == uint32(keyspace.LatestClusterVersion)
+			})
 			s.requireFormatRefusal(straggler, from, released)
 		})
 	})
@@ -99,7 +104,7 @@ func (s *scenario) requireFormatRefusal(name string, from release, released stri
 	s.restart(name)
 	ctx, cancel := context.WithTimeout(s.t.Context(), recoveryTimeout)
 	defer cancel()
-	expected := fmt.Sprintf(" has format version 4, but this binary reads only up to %d", from.version)
+	expected := fmt.Sprintf(" has format version 5, but this binary reads only up to %d", from.version)
 	require.ErrorContains(s.t, s.WaitUntilReady(ctx, name), expected)
 	require.NoError(s.t, s.SetBinary(name, *binaryPath))
 	s.restartAndWait(name)

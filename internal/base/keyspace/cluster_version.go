@@ -13,7 +13,9 @@ const (
 	ClusterVersion3 ClusterVersion = 3
 	// ClusterVersion4 adds configured cluster IDs.
 	ClusterVersion4 ClusterVersion = 4
+	// ClusterVersion5 adds stored evidence of rollbacks, replicated timers and the lineage of continuous backups.
+	ClusterVersion5 ClusterVersion = 5
 
 	// LatestClusterVersion is the version of this binary.
-	LatestClusterVersion = ClusterVersion4
+	LatestClusterVersion = ClusterVersion5
 )

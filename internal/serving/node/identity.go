@@ -18,7 +18,7 @@ import (
 
 const (
 	// formatVersion covers everything in a data directory.
-	formatVersion = 4
+	formatVersion = 5
 
 	identityFile  = "identity.json"
 	lockFile      = "LOCK"
