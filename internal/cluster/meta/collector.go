@@ -7,9 +7,8 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 )
 
-// collector chooses the safe point (S13). It measures age on the monotonic clock,
-// so no jump of the wall clock expires a snapshot early. Holds need no replication:
-// a new leader advances nothing for a whole retention, which outlasts them all.
+// collector chooses the safe point (S13). It measures age in timers.Elapsed, so neither a jump of the wall
+// clock nor a stop of the cluster expires a snapshot early. Its periods are replicated, with every hold.
 type collector struct {
 	// periods covers at least the last retention, oldest first.
 	periods []retentionPeriod
@@ -18,48 +17,55 @@ type collector struct {
 	isCollecting bool
 }
 
-// retentionPeriod lasts from startedAt until the start of the next one.
+// retentionPeriod lasts from StartedAt until the start of the next one.
 type retentionPeriod struct {
-	startedAt time.Duration
-	// oldestTS is at or below every timestamp issued or held in the period.
-	oldestTS keyspace.Timestamp
+	StartedAt time.Duration
+	// OldestTS is at or below every timestamp issued or held in the period.
+	OldestTS keyspace.Timestamp
 }
 
-func (c *collector) hold(snapshotTS keyspace.Timestamp) error {
+// hold reports whether it has changed the periods.
+func (c *collector) hold(snapshotTS keyspace.Timestamp) (isChanged bool, _ error) {
 	if snapshotTS < c.safePoint {
-		return fmt.Errorf("%w: snapshot %d is below the safe point %d", ErrSnapshotExpired, snapshotTS, c.safePoint)
+		return false, fmt.Errorf("%w: snapshot %d is below the safe point %d", ErrSnapshotExpired, snapshotTS, c.safePoint)
 	}
 	current := &c.periods[len(c.periods)-1]
-	current.oldestTS = min(current.oldestTS, snapshotTS)
-	return nil
+	isChanged, current.OldestTS = snapshotTS < current.OldestTS, min(current.OldestTS, snapshotTS)
+	return isChanged, nil
+}
+
+// holdSnapshot must be confirmed before its answer.
+func (l *leader) holdSnapshot(snapshotTS keyspace.Timestamp) error {
+	isChanged, err := l.collector.hold(snapshotTS)
+	if isChanged {
+		l.propose(command{Periods: l.collector.periods})
+	}
+	return err
 }
 
 // startPeriod records the oracle's next timestamp, and reports whether the safe
 // point advanced.
 func (c *collector) startPeriod(now time.Duration, nextTS keyspace.Timestamp, retention time.Duration) bool {
-	c.periods = append(c.periods, retentionPeriod{startedAt: now, oldestTS: nextTS})
-	for len(c.periods) > 1 && now-c.periods[1].startedAt >= retention {
+	c.periods = append(c.periods, retentionPeriod{StartedAt: now, OldestTS: nextTS})
+	for len(c.periods) > 1 && now-c.periods[1].StartedAt >= retention {
 		c.periods = c.periods[1:]
 	}
-	if now-c.periods[0].startedAt < retention {
+	if now-c.periods[0].StartedAt < retention {
 		return false
 	}
 	candidate := nextTS
 	for _, period := range c.periods {
-		candidate = min(candidate, period.oldestTS)
+		candidate = min(candidate, period.OldestTS)
 	}
 	isAdvanced := candidate > c.safePoint
 	c.safePoint = max(c.safePoint, candidate)
 	return isAdvanced
 }
 
+// collectGarbage follows the proposal of the safe point.
 func (l *leader) collectGarbage() {
 	c := &l.collector
-	if !c.startPeriod(l.runtime.Now(), l.oracle.Advance(), l.config.Retention) {
-		return
-	}
 	safePoint := c.safePoint
-	l.propose(command{SafePoint: safePoint})
 	if c.isCollecting {
 		return
 	}

@@ -15,8 +15,8 @@ import (
 	"github.com/jorvik-market/jorvik/internal/replication/replica"
 )
 
-// leader is the state of one leadership of the metadata group. None of it is
-// replicated: a successor rebuilds it from heartbeats. The group's loop owns it.
+// leader is the state of one leadership of the metadata group. Except for the timers and the
+// collector, it is not replicated: a successor rebuilds it from heartbeats. The group's loop owns it.
 type leader struct {
 	server       *Server
 	config       *Config
@@ -33,6 +33,9 @@ type leader struct {
 	// observingSince is the start of the period in which this process could hear
 	// heartbeats. Silence before it says nothing about a node.
 	observingSince, lastTickAt time.Duration
+	// inheritedElapsed is timers.Elapsed at startedAt, and inheritedSilences is timers.Silences at observingSince.
+	startedAt, inheritedElapsed time.Duration
+	inheritedSilences           map[keyspace.NodeID]time.Duration
 
 	// pendingDecommissions counts each node's proposals that have yet to apply.
 	pendingDecommissions map[keyspace.Address]int
@@ -52,7 +55,8 @@ func startLeader(m *machine) *leader {
 		group: m.group, state: &m.state, batchRecords: &m.batchRecords, sessions: map[keyspace.Address]*session{},
 		observingSince: config.Runtime.Now(), lastTickAt: config.Runtime.Now(),
 		executor:  executor{sent: map[keyspace.ShardID]sentStep{}, nextShardID: m.state.NextShardID},
-		collector: collector{safePoint: m.state.SafePoint},
+		collector: collector{periods: slices.Clone(m.state.Periods), safePoint: m.state.SafePoint},
+		startedAt: config.Runtime.Now(), inheritedElapsed: m.state.Timers.Elapsed, inheritedSilences: m.state.Timers.Silences,
 	}
 	l.pendingDecommissions = map[keyspace.Address]int{}
 	l.commitRecorder.reported = map[keyspace.ShardID]reportedCommit{}
@@ -71,7 +75,7 @@ func startLeader(m *machine) *leader {
 		m.publishHint()
 		l.tick()
 	})
-	l.repeat(l.config.GCInterval, l.collectGarbage)
+	l.repeat(min(l.config.GCInterval, timerHeartbeats*l.config.HeartbeatInterval), l.advanceTimers)
 	l.repeat(l.config.BatchRetention, l.expireBatches)
 	l.startBackupService()
 	return l
@@ -82,7 +86,7 @@ func startLeader(m *machine) *leader {
 // pause, the first tick restarts the observation.
 func (l *leader) continueObservation(former *leader) {
 	l.observingSince, l.lastTickAt = former.observingSince, former.lastTickAt
-	l.unlistedSince = former.unlistedSince
+	l.unlistedSince, l.inheritedSilences = former.unlistedSince, former.inheritedSilences
 	for _, node := range l.state.Nodes {
 		l.getSession(node.Address).heardAt = max(former.getSession(node.Address).heardAt, former.observingSince)
 	}
@@ -119,7 +123,7 @@ func (l *leader) tick() {
 	}
 	now := l.runtime.Now()
 	if now-l.lastTickAt > l.config.getLivenessTimeout() {
-		l.observingSince = now
+		l.observingSince, l.inheritedSilences = now, l.state.Timers.Silences
 	}
 	l.lastTickAt = now
 	l.oracle.Advance()
@@ -174,7 +178,7 @@ func (l *leader) handleRequest(from keyspace.Address, r request, respond func(re
 	case r.BackupCall != nil:
 		l.group.Confirm(func() { l.server.handleBackupRequest(r, respond) })
 	case r.Hold != nil:
-		respondConfirmed(l.collector.hold(*r.Hold))
+		respondConfirmed(l.holdSnapshot(*r.Hold))
 	case r.TimestampBand != 0:
 		l.setTimestampBand(r.TimestampBand)
 		respondConfirmed(nil)

@@ -181,7 +181,7 @@ func (l *leader) getHealth(node NodeRecord) placement.Health {
 			return placement.Stable
 		}
 		return placement.Live
-	case s.isDeclaredDead || now-max(s.heardAt, l.observingSince) > l.config.DeadNodeDelay:
+	case s.isDeclaredDead || l.getSilence(node) > l.config.DeadNodeDelay:
 		return placement.Dead
 	default:
 		return placement.Down

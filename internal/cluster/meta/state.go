@@ -34,6 +34,9 @@ type state struct {
 	// Backup is the record of the BackupService.
 	Backup json.RawMessage `json:",omitzero"`
 	Loss   lossRecord      `json:",omitzero"`
+	Timers timers          `json:",omitzero"`
+	// Periods are the collector's.
+	Periods []retentionPeriod `json:",omitzero"`
 }
 
 // NodeRecord is the current identity at an address. A replica at that address with
@@ -67,6 +70,8 @@ type command struct {
 	Versions       storedVersion          `json:",omitzero"`
 	Backup         json.RawMessage        `json:",omitzero"`
 	Loss           lossRecord             `json:",omitzero"`
+	Timers         *timers                `json:",omitzero"`
+	Periods        []retentionPeriod      `json:",omitzero"`
 }
 
 type initialization struct {
@@ -97,6 +102,12 @@ func (s *state) apply(c command) {
 	s.recordCommits(c.Commits)
 	if c.Backup != nil {
 		s.Backup = c.Backup
+	}
+	if c.Timers != nil {
+		s.Timers = *c.Timers
+	}
+	if c.Periods != nil {
+		s.Periods = c.Periods
 	}
 	s.NextShardID = max(s.NextShardID, c.NextShardID)
 	s.TimestampBound = max(s.TimestampBound, c.TimestampBound)

@@ -63,17 +63,22 @@ func TestSafePointRespectsRetentionAndHolds(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		var c collector
 		var uses []use
+		// replicated is the last value of elapsed that a successor would inherit.
+		var elapsed, replicated time.Duration
 		nextTS := keyspace.Timestamp(100)
 		for now := time.Duration(0); now < 3*time.Hour; now += 10 * time.Second {
-			if isFailover := random.IntN(300) == 0; isFailover || now%interval == 0 {
-				if isFailover {
-					c = collector{safePoint: c.safePoint}
-				}
-				c.startPeriod(now, nextTS, retention)
+			if elapsed += 10 * time.Second; random.IntN(10) == 0 {
+				elapsed = replicated
+			}
+			if len(c.periods) == 0 || elapsed-c.periods[len(c.periods)-1].StartedAt >= interval {
+				c.startPeriod(elapsed, nextTS, retention)
+				replicated = elapsed
+			} else if random.IntN(2) == 0 {
+				replicated = elapsed
 			}
 			uses = append(uses, use{now, nextTS})
 			if held := uses[max(len(uses)-1-random.IntN(90), 0)].snapshotTS; random.IntN(10) == 0 {
-				if err := c.hold(held); held >= c.safePoint {
+				if _, err := c.hold(held); held >= c.safePoint {
 					require.NoError(t, err)
 					uses = append(uses, use{now, held})
 				} else {
