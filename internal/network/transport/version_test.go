@@ -12,7 +12,7 @@ import (
 
 func TestEveryOtherReleaseIsRefused(t *testing.T) {
 	server := startServer(t, Config{})
-	for version, expected := range map[byte]string{1: "earlier release", 2: "earlier release", 3: "earlier release", 5: "has version 5"} {
+	for version, expected := range map[byte]string{1: "earlier release", 2: "earlier release", 3: "earlier release", 4: "earlier release", 6: "has version 6"} {
 		hello := Hello{Address: newClientAddress()}.encode()
 		hello[len(helloMagic)] = version
 		_, err := ReadHello(bytes.NewReader(hello))

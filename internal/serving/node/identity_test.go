@@ -31,7 +31,7 @@ func TestUnusableDirectoriesAreRefusedWithTheReason(t *testing.T) {
 		expected string
 		damage   func(vfs.FS) error
 	}{
-		{"format version 5", replaceText(`"format_version": 4`, `"format_version": 5`)},
+		{"format version 6", replaceText(`"format_version": 5`, `"format_version": 6`)},
 		{"is corrupt", replaceText("12345", "12346")},
 		{"in use", func(fileSystem vfs.FS) error {
 			_, err := lockDirectory(fileSystem, testDirectory)
@@ -150,7 +150,7 @@ func FuzzDecodeIdentity(f *testing.F) {
 	f.Add(valid.encode())
 	f.Add(version1.encode())
 	f.Add(valid.encode()[:40])
-	f.Add([]byte(`{"format_version": 5, "node_id": "of another type"}`))
+	f.Add([]byte(`{"format_version": 6, "node_id": "of another type"}`))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if decoded, err := decodeIdentity(encoded); err == nil {
 			require.Contains(t, []identity{valid, version1}, decoded)
