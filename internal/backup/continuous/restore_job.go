@@ -66,7 +66,7 @@ func (c *coordinator) pollRestore(request *jorvikv1.RestoreContinuousBackupReque
 	if job == nil || job.request.RequestId != request.RequestId {
 		// The caller of a replaced job gets a new one with its next poll, so two callers would never finish.
 		if job != nil && job.err == nil && !job.isFinished && now-job.polledAt < pollTimeout {
-			respond(nil, status.Error(codes.Unavailable, "another restore is running"))
+			respond(nil, status.Error(codes.ResourceExhausted, "another restore is running"))
 			return
 		}
 		if job != nil {
