@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,6 +16,8 @@ import (
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/backup/continuous"
 	"github.com/jorvik-market/jorvik/internal/backup/objectstore"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/loop"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 	"github.com/jorvik-market/jorvik/test/sim/history"
 )
@@ -30,6 +34,11 @@ type destination struct {
 	// A write that fails may have taken effect.
 	failureRate  float64
 	requestCount int
+	// isLate, unless nil, selects the writes that time out. They take effect with applyLateWrite.
+	isLate     func(name string) bool
+	lateWrites []func() error
+	// isBlocked, unless nil, selects the calls that drawDelay delays.
+	isBlocked func() bool
 }
 
 func newDestination(seed uint64) *destination {
@@ -49,11 +58,69 @@ func (d *destination) drawFailure() error {
 }
 
 func (d *destination) Put(ctx context.Context, name string, data []byte) error {
+	if ctx.Err() != nil || d.isLate != nil && d.isLate(name) {
+		data = bytes.Clone(data)
+		d.lateWrites = append(d.lateWrites, func() error { return d.Store.Put(context.Background(), name, data) })
+		return objectstore.ErrTimeout
+	}
 	err := d.drawFailure()
 	if err == nil || d.failureRate < 1 && d.random.IntN(2) == 0 {
 		err = errors.Join(err, d.Store.Put(ctx, name, data))
 	}
 	return err
+}
+
+// applyLateWrite completes a random one, if there is any.
+func (d *destination) applyLateWrite(s *simulation) {
+	if len(d.lateWrites) > 0 {
+		index := d.random.IntN(len(d.lateWrites))
+		s.checkNoError(d.lateWrites[index]())
+		d.lateWrites = slices.Delete(d.lateWrites, index, index+1)
+	}
+}
+
+// injectDelays makes some writes take effect late, and some calls block, while isActive holds.
+func (d *destination) injectDelays(s *simulation, isActive func() bool) {
+	lateRate, blockedRate := drawElement(d.random, 0, 0.02, 0.1), drawElement(d.random, 0, 0.005, 0.03)
+	d.isLate = func(string) bool { return isActive() && d.random.Float64() < lateRate }
+	d.isBlocked = func() bool { return isActive() && d.random.Float64() < blockedRate }
+	s.repeatWhile(func() bool { return true }, time.Second, func() { d.applyLateWrite(s) })
+}
+
+func (d *destination) drawDelay(keyspace.Address) time.Duration {
+	if d.isBlocked == nil || !d.isBlocked() {
+		return 0
+	}
+	return time.Duration(d.random.Int64N(int64(12 * time.Second)))
+}
+
+// blockingRuntime delays the background calls of the backup service, which are its reads of replicas and its requests.
+type blockingRuntime struct {
+	*simenv.Process
+	getDelay func() time.Duration
+}
+
+func (c *cluster) getServerRuntime(s *server) loop.Runtime {
+	if c.scenario.getBackupDelay == nil {
+		return s.Process()
+	}
+	return blockingRuntime{s.Process(), func() time.Duration { return c.scenario.getBackupDelay(s.Address()) }}
+}
+
+func (r blockingRuntime) NewLoop(name string) loop.Loop {
+	if name != "backup" {
+		return r.Process.NewLoop(name)
+	}
+	return blockingLoop{r.Process.NewLoop(name), r.getDelay}
+}
+
+type blockingLoop struct {
+	loop.Loop
+	getDelay func() time.Duration
+}
+
+func (l blockingLoop) Background(work, done func()) {
+	l.After(l.getDelay(), func() { l.Loop.Background(work, done) })
 }
 
 func (d *destination) Get(ctx context.Context, names ...string) ([][]byte, error) {
@@ -98,22 +165,37 @@ func (c *cluster) getBackupStatus() *jorvikv1.ContinuousBackup {
 	return backup
 }
 
+func (c *cluster) requestBackupStart(url string) error {
+	_, err := callBackups(c, continuous.Client.Start, &jorvikv1.StartContinuousBackupRequest{Url: url})
+	return err
+}
+
 // startBackup returns once the first base is complete.
 func (c *cluster) startBackup() *jorvikv1.ContinuousBackup {
-	_, err := callBackups(c, continuous.Client.Start, &jorvikv1.StartContinuousBackupRequest{Url: backupURL})
-	c.checkNoError(err)
+	c.checkNoError(c.requestBackupStart(backupURL))
 	return c.waitForBackup(time.Time{})
+}
+
+func (c *cluster) stopBackup() *jorvikv1.ContinuousBackup {
+	stopped, err := callBackups(c, continuous.Client.Stop, new(jorvikv1.StopContinuousBackupRequest))
+	c.checkNoError(err)
+	return stopped.Backup
 }
 
 // waitForBackup returns once the recoverable times have reached until.
 func (c *cluster) waitForBackup(until time.Time) (backup *jorvikv1.ContinuousBackup) {
 	c.waitUntil("a recoverable time of "+until.String(), func() error {
-		if backup = c.getBackupStatus(); backup.RecoverableUntil == nil || backup.RecoverableUntil.AsTime().Before(until) {
-			return fmt.Errorf("the status is {%v}", backup)
-		}
-		return nil
+		backup = c.getBackupStatus()
+		return checkRecoverable(backup, until)
 	})
 	return backup
+}
+
+func checkRecoverable(backup *jorvikv1.ContinuousBackup, until time.Time) error {
+	if backup.RecoverableUntil == nil || backup.RecoverableUntil.AsTime().Before(until) {
+		return fmt.Errorf("the status is {%v}", backup)
+	}
+	return nil
 }
 
 // restoreBackup polls as the client does, and calls onProgress until that returns false. A zero until is the latest time.

@@ -25,15 +25,19 @@ const maxBackupLag = 10 * time.Second
 
 // runWithBackup runs a sale of duration beside a backup, whose destination starts healthy, and calls run.
 func runWithBackup(t *testing.T, duration time.Duration, tune func(*scenario), run func(*injector, *backedUpSale)) *backedUpSale {
+	return runSeedWithBackup(t, 1, duration, tune, run)
+}
+
+func runSeedWithBackup(t *testing.T, seed uint64, duration time.Duration, tune func(*scenario), run func(*injector, *backedUpSale)) *backedUpSale {
 	if quickSeedCount < coverageSeedCount {
 		t.Skip("a run has one thread, and the random seeds cover the state that runs share")
 	}
-	sale, settings := &backedUpSale{destination: newDestination(1)}, quietScenario
+	sale, settings := &backedUpSale{destination: newDestination(seed)}, quietScenario
 	settings.serverCount, settings.usesMemoryEngine, settings.backups = 4, false, sale.destination.getSettings()
 	settings.itemCount, settings.shopperCount, settings.couponCount, settings.maxStock, settings.maxBalance = 3, 10, 10, 100, 1000
 	settings.maxLineCount, settings.maxBurstSize, settings.operationCount, settings.faultDuration = 2, 10, 200, duration
 	tune(&settings)
-	_, err := runSimulation(1, settings, getLogWriter(), func(f *injector) {
+	_, err := runSimulation(seed, settings, getLogWriter(), func(f *injector) {
 		sale.startedAt, sale.clusterID = f.startBackup().RecoverableFrom.AsTime(), f.clusterID
 		run(f, sale)
 		f.workload.stopTraffic()

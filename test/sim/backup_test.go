@@ -3,9 +3,11 @@ package sim
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,7 +18,6 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/backup/archive"
-	"github.com/jorvik-market/jorvik/internal/backup/continuous"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/kv"
@@ -72,6 +73,7 @@ func TestRestoresMatchTheRecordedSale(t *testing.T) {
 func runBackedUpSale(t *testing.T, seed uint64) *backedUpSale {
 	sale, settings, random := &backedUpSale{destination: newDestination(seed)}, drawScenario(seed), rand.New(rand.NewPCG(seed, 4))
 	settings.backups = sale.destination.getSettings()
+	settings.getBackupDelay = sale.destination.drawDelay
 	settings.backups.RoundInterval = drawElement(random, 0, time.Second)
 	settings.backups.BaseInterval = drawElement(random, 0, 3*time.Second)
 	settings.backups.ObjectBytes = drawElement(random, 0, 200, 2000)
@@ -84,6 +86,7 @@ func runBackedUpSale(t *testing.T, seed uint64) *backedUpSale {
 		f.repeatWhile(func() bool { return f.isActive }, 2*time.Second, func() {
 			sale.destination.failureRate = drawElement(f.Random(), 0, 0, 0, 0.2, 1)
 		})
+		sale.destination.injectDelays(f.simulation, func() bool { return f.isActive })
 		f.injectRandomFaults()
 		f.workload.stopTraffic()
 		f.heal()
@@ -103,13 +106,14 @@ func (s *backedUpSale) recordEnd(w *workload) {
 	for _, timestamp := range w.timestamps {
 		s.times, lastTS = append(s.times, keyspace.Timestamp(timestamp).Time()), max(lastTS, keyspace.Timestamp(timestamp))
 	}
-	if w.cluster.clusterID != s.clusterID { // An accepted loss has halted the backup.
-		w.cluster.startBackup()
-	}
-	w.cluster.waitForBackup(lastTS.Time())
-	stopped, err := callBackups(w.cluster, continuous.Client.Stop, new(jorvikv1.StopContinuousBackupRequest))
-	w.checkNoError(err)
-	s.history, s.backup = &w.history, stopped.Backup
+	w.waitUntil("the backup of the last commit", func() error {
+		backup := w.cluster.getBackupStatus()
+		if strings.Contains(backup.Error, "--accept-loss") && w.cluster.clusterID != s.clusterID {
+			return errors.Join(errors.New(backup.Error), w.cluster.requestBackupStart(backupURL))
+		}
+		return checkRecoverable(backup, lastTS.Time())
+	})
+	s.history, s.backup = &w.history, w.cluster.stopBackup()
 	plan, err := archive.VerifySnapshot(context.Background(), s.destination.Store, time.Time{}, 0, "")
 	w.checkNoError(err)
 	// A short retention may have expired the snapshot.

@@ -190,7 +190,7 @@ func (c *cluster) startServerWith(s *server, prepare func()) {
 		NewExpirer: func(coordinator *txn.Coordinator, metadata *meta.Client) node.Expirer {
 			return expiry.NewExpirer(process, process.Logger(), coordinator, metadata, 4<<30, c.scenario.maxScanRows)
 		},
-		Runtime: process, Network: process, FS: process.FS(), Logger: process.Logger(),
+		Runtime: c.getServerRuntime(s), Network: process, FS: process.FS(), Logger: process.Logger(),
 		Engine:       c.newEngine(process),
 		Directory:    dataDirectory,
 		ClusterID:    c.clusterID,

@@ -31,6 +31,8 @@ type scenario struct {
 	backups *continuous.Settings
 	// wrapBackupStore, unless nil, gives one server another view of the destination.
 	wrapBackupStore func(server keyspace.Address, store objectstore.Store) objectstore.Store
+	// getBackupDelay, unless nil, returns for how long the next background call of a server's backup service blocks.
+	getBackupDelay func(server keyspace.Address) time.Duration
 
 	// usesMemoryEngine selects the engine that drops garbage at once over the production one.
 	usesMemoryEngine bool

@@ -26,6 +26,8 @@ const (
 	maxWriteRetryDuration = time.Minute
 	// A full object takes stepsPerObject steps to read, of a few milliseconds each.
 	stepsPerObject = 8
+	// After maxStoreReadDuration a task leaves the rest of its range to the next one, so a failure or a failover repeats little.
+	maxStoreReadDuration = 5 * time.Second
 	// recordMargin exceeds the size of most records.
 	recordMargin = 4 << 10
 )
@@ -112,6 +114,9 @@ func (c *captureTask) startStep() (isStarted bool) {
 	}
 	if c.buffer == nil {
 		c.buffer = archive.GetBuffer()
+	}
+	if !c.isStoreFinished && c.service.Runtime.Now()-c.startedAt > maxStoreReadDuration {
+		c.reader.Shorten()
 	}
 	isSorted := c.task.Window.IsBase() && !c.isStoreFinished
 	c.runPaced(c.readRecords, func(err error) {

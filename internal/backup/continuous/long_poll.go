@@ -6,24 +6,25 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/loop"
 )
 
-// longPoll holds the newest request for the result of some work.
+// longPoll holds the requests for the result of some work. During a failover, two coordinators may poll one task.
 type longPoll[Result any] struct {
-	respond func(*Result, error)
+	responders []func(*Result, error)
 	// idleTimer fires unless another request arrives.
 	idleTimer loop.Timer
 }
 
 // hold keeps respond, and calls onExpiry, which must answer, if that has not happened within pollDuration.
 func (p *longPoll[Result]) hold(within scope, respond func(*Result, error), onExpiry func()) {
-	if p.respond == nil {
+	if len(p.responders) == 0 {
 		within.after(pollDuration, onExpiry)
 	}
-	p.respond = respond
+	p.responders = append(p.responders, respond)
 }
 
 func (p *longPoll[Result]) answer(result *Result, err error) {
-	if respond := p.respond; respond != nil {
-		p.respond = nil
+	responders := p.responders
+	p.responders = nil
+	for _, respond := range responders {
 		respond(result, err)
 	}
 }

@@ -87,7 +87,7 @@ func (j *windowJob) startRange(keys keyspace.Range, failureCount int) {
 
 func (j *windowJob) captureRange(keys keyspace.Range, shard *meta.ShardStatus, replicas []keyspace.Address, retry func(error)) {
 	j.waits[keys.Start] = fmt.Sprintf("a server of shard %d to write its objects", shard.ID)
-	sent := task{Destination: j.rounds.record.destination, Keys: j.limitRange(keys, shard), Window: j.manifest.Window, IsRepeat: j.repeatCount > 0}
+	sent := task{Destination: j.rounds.record.destination, Keys: keys, Window: j.manifest.Window, IsRepeat: j.repeatCount > 0}
 	j.rounds.service.dispatchTask(j.scope, replicas, sent, func(address keyspace.Address, result *taskResult, err error) {
 		if err != nil {
 			retry(err)

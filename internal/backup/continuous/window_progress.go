@@ -3,23 +3,18 @@ package continuous
 import (
 	"cmp"
 	"context"
-	"math/bits"
 	"slices"
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/backup/archive"
 	"github.com/jorvik-market/jorvik/internal/backup/objectstore"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
-	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 )
 
 const (
 	// A job that lasts longer saves its captures every progressInterval. The interval grows with their number, which bounds the record.
 	progressInterval   = 3 * time.Second
 	serialsPerInterval = 64
-	// A task of a base covers at most about objectsPerPart objects, or else the maxPartCount-th part of a shard.
-	objectsPerPart = 8
-	maxPartCount   = 256
 	// A base starts from the beginning after maxLoadFailureCount more failures to read its progress, and other windows after the first.
 	maxLoadFailureCount = 8
 )
@@ -105,15 +100,4 @@ func (j *windowJob) saveCaptures(captures []archive.Capture, savedCount int, ser
 		j.health.recordSavedProgress(append(j.health.saved.Serials, serial), r.service.Runtime.Now())
 		r.coordinator.saveRecord(j.saving, func() { j.scheduleSave(savedCount + len(captures)) })
 	})
-}
-
-// limitRange returns the part of keys that one task takes. A failure or a failover repeats no more of a base than that.
-// The parts are aligned, so that the next leadership asks for the same ones while the shard grows.
-func (j *windowJob) limitRange(keys keyspace.Range, shard *meta.ShardStatus) keyspace.Range {
-	partCount := min(shard.SizeBytes/int64(objectsPerPart*j.rounds.service.ObjectBytes)+1, maxPartCount)
-	if width := uint64(shard.Range.End-shard.Range.Start) / uint64(partCount); j.manifest.IsBase() && partCount > 1 && width > 0 {
-		alignment := keyspace.Position(1) << (bits.Len64(width) - 1)
-		keys.End = min(keys.End, (keys.Start/alignment+1)*alignment)
-	}
-	return keys
 }

@@ -171,6 +171,13 @@ func (r *ChangeReader) ReadStored(visit ChangeVisitor) (isFinished bool, err err
 	return isFinished, err
 }
 
+// Shorten ends Keys with the position that ReadStored has reached, if it has read a cell. ReadBuffered must not have begun.
+func (r *ChangeReader) Shorten() {
+	if r.lastKey != nil {
+		r.Keys.End = keyspace.GetPosition(r.lastKey) + 1
+	}
+}
+
 // addToSnapshot takes a key's stored cells, newest first.
 func (r *ChangeReader) addToSnapshot(cell storage.Cell) error {
 	switch kind := getCellKind(cell); kind {
