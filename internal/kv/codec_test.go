@@ -23,7 +23,7 @@ var testCommands = []Command{
 		Mutation: Mutation{Kind: Insert, Key: testKey, Value: []byte("new")}, Primary: []byte{},
 		Attempt: Attempt{StartTS: 9, Priority: 9, BatchID: 9, LeadingKeyIndex: 200},
 	}},
-	{Op: OpCheck, Lock: Lock{Mutation: Mutation{Kind: Add, MayExhaust: true, Key: testKey, Delta: -1}, Primary: testKey}, AwaitsYoungerLocks: true},
+	{Op: OpCheck, Lock: Lock{Mutation: Mutation{Kind: Add, MayExhaust: true, Key: testKey, Delta: -1}, Primary: testKey}, MayBeRepeat: true},
 	{Op: OpFence, Lock: Lock{Mutation: Mutation{Key: testKey, Value: []byte("fence")}}},
 }
 

@@ -81,6 +81,9 @@ const (
 	OpRestoreList
 	// OpReadSettled returns a SettledRow for each key of the KeyList in Value, at a snapshot up to StartTS. It waits for no lock (S40).
 	OpReadSettled
+	// OpEndReservation says that the primary key in Value has an outcome. No lock of its attempts on Key reserves
+	// units from then on (S34), but all of them stay.
+	OpEndReservation
 	opCount
 )
 
@@ -135,8 +138,8 @@ type Command struct {
 	CommitTS keyspace.Timestamp
 	// HasWaited is set if one of the attempt's prewrites waited for a lock.
 	HasWaited bool
-	// AwaitsYoungerLocks keeps the locks of younger transactions from causing StatusReserved.
-	AwaitsYoungerLocks bool
+	// MayBeRepeat marks a prewrite of stock whose sender has not found the primary free. Its lock never reserves units (S34).
+	MayBeRepeat bool
 	// QueuedAtSlot is set by the leader to the slot of its last lock when the command began to wait.
 	QueuedAtSlot LockSlot
 	// IsPushed is set by the leader once its commit floor is from after the command's arrival.

@@ -19,7 +19,7 @@ const commandHeaderSize = 18
 // The flags of a command.
 const (
 	commandHasWaited byte = 1 << iota
-	commandAwaitsYounger
+	commandMayBeRepeat
 	commandHasCommitTS
 	commandHasBatch
 	commandHasPriority
@@ -46,7 +46,7 @@ func (c *Command) Append(buffer []byte) []byte {
 	case c.Op.IsCommit():
 		return AppendCommit(buffer, c.ID, c.Op, c.StartTS, c.CommitTS, c.HasWaited, c.Key)
 	case c.Op.HasMutation():
-		return c.AppendBody(AppendMutationHeader(buffer, c.ID, c.Op, &c.Attempt, c.AwaitsYoungerLocks), c.Primary)
+		return c.AppendBody(AppendMutationHeader(buffer, c.ID, c.Op, &c.Attempt, c.MayBeRepeat), c.Primary)
 	default:
 		return AppendCall(buffer, c.ID, c.Op, c.StartTS, c.Key, c.Value)
 	}
@@ -57,9 +57,9 @@ func appendHeader(buffer []byte, id RequestID, op Op, startTS keyspace.Timestamp
 }
 
 // AppendMutationHeader appends the header of a prewrite or a check. The result of AppendBody must follow.
-func AppendMutationHeader(buffer []byte, id RequestID, op Op, attempt *Attempt, awaitsYoungerLocks bool) []byte {
+func AppendMutationHeader(buffer []byte, id RequestID, op Op, attempt *Attempt, mayBeRepeat bool) []byte {
 	hasPriority := attempt.Priority != attempt.StartTS || attempt.RetryCount != 0
-	flags := encodeFlag(commandAwaitsYounger, awaitsYoungerLocks) | encodeFlag(commandHasBatch, attempt.BatchID != 0) |
+	flags := encodeFlag(commandMayBeRepeat, mayBeRepeat) | encodeFlag(commandHasBatch, attempt.BatchID != 0) |
 		encodeFlag(commandHasPriority, hasPriority)
 	if buffer = appendHeader(buffer, id, op, attempt.StartTS, flags); attempt.BatchID != 0 {
 		buffer = wire.AppendUvarint(wire.AppendUint64(buffer, attempt.BatchID), uint64(attempt.LeadingKeyIndex))
@@ -143,9 +143,9 @@ func (c *Command) Decode(reader *wire.Reader) error {
 // hasFieldsOfItsOp reports whether a commit has a valid CommitTS, and no command has a field that Append would omit.
 func (c *Command) hasFieldsOfItsOp() bool {
 	if c.Op.IsCommit() {
-		return c.CommitTS > c.StartTS && !c.AwaitsYoungerLocks && len(c.Value) == 0
+		return c.CommitTS > c.StartTS && !c.MayBeRepeat && len(c.Value) == 0
 	}
-	return c.CommitTS == 0 && !c.HasWaited && (c.Op.HasMutation() || !c.AwaitsYoungerLocks) && (c.BatchID != 0 || c.LeadingKeyIndex == 0)
+	return c.CommitTS == 0 && !c.HasWaited && (c.Op.HasMutation() || !c.MayBeRepeat) && (c.BatchID != 0 || c.LeadingKeyIndex == 0)
 }
 
 func (c *Command) decodeHeader(reader *wire.Reader) {
@@ -157,7 +157,7 @@ func (c *Command) decodeHeader(reader *wire.Reader) {
 	c.ID, c.Op = RequestID(binary.LittleEndian.Uint64(header)), GetEncodedOp(header)
 	c.Attempt = Attempt{StartTS: keyspace.Timestamp(binary.LittleEndian.Uint64(header[8:]))}
 	c.Priority, c.CommitTS, c.IsPushed, c.QueuedAtSlot = c.getDefaultPriority(), 0, false, 0
-	c.HasWaited, c.AwaitsYoungerLocks = flags&commandHasWaited != 0, flags&commandAwaitsYounger != 0
+	c.HasWaited, c.MayBeRepeat = flags&commandHasWaited != 0, flags&commandMayBeRepeat != 0
 	if flags&commandHasCommitTS != 0 {
 		c.CommitTS = keyspace.Timestamp(reader.Uint64())
 	}

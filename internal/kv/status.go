@@ -42,6 +42,9 @@ const (
 	// StatusReserved means that a stock decrement fits only if other transactions' locks
 	// settle in its favor, and does not wait for them (S34).
 	StatusReserved
+	// StatusDeferred means that a prewrite with MayBeRepeat meets its condition, but gets no lock because
+	// the stock is scarce. It is to be repeated without that flag (S34).
+	StatusDeferred
 )
 
 // IsFailedCondition reports whether a secondary's prewrite with this status breaks a rule of its transaction.

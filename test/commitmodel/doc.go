@@ -1,5 +1,5 @@
 // Package commitmodel checks exhaustively how the fast attempts of one order ID are decided:
-// the rules S22 to S24, S30 and S35 of docs/protocol.md. Each weakened rule must give a counterexample.
+// the rules S22 to S24, S30, S34 and S35 of docs/protocol.md. Each weakened rule must give a counterexample.
 //
 // The model shares no code with the product, and makes these abstractions:
 //   - It has no timestamps. A condition may hold or fail at every evaluation, and any lock may be

@@ -127,6 +127,10 @@ func (m *model) stepCoordinator(index int) {
 		next.sentKeys = m.getAllKeys()
 		m.emitStep(index, noIndex, "sends the other prewrites", nil)
 	}
+	if attempt.primaryReplies != 0 { // A deferred prewrite changes nothing, like one that has not arrived (S34).
+		next.sentKeys = m.getAllKeys()
+		m.emitStep(index, noIndex, "sends the other prewrites after a deferred one", nil)
+	}
 	next.phase = phaseAbortSent
 	m.emitStep(index, noIndex, "sends an abort", nil)
 	for keyIndex := range m.keyCount {
@@ -154,6 +158,12 @@ func (m *model) handleFailure(index, keyIndex int, failure vote) {
 		next.rollbackKeys |= 1 << keyIndex
 	}
 	m.emitStep(index, keyIndex, "releases the later keys", failure)
+	if failure.isLoggedFailure() && !hasBit(m.current.attempts[index].rollbackKeys, keyIndex) {
+		// A coordinator reads no reply of a key that it has released. No rollback must arrive, so this covers any subset.
+		next.phase, next.fence = phaseFenceSent, newRejection(keyIndex, failure)
+		next.rollbackKeys |= m.getAllKeys() &^ (1 << keyIndex)
+		m.emitStep(index, keyIndex, "releases the earlier keys too, and awaits the reply to its fence", next.fence)
+	}
 }
 
 func (m *model) commitFromVotes(index int, votes []vote) {

@@ -144,9 +144,9 @@ func (c *testCluster) checkDuplicates() {
 	}
 	counts := countOutcomes(outcomes)
 	assert.Equal(c.t, len(outcomes), counts["committed"]+counts["REJECT_REASON_SOLD_OUT"]+counts["REJECT_REASON_STOCK_RESERVED"])
-	// The losing copy of an order holds a unit for a moment, which only a new order can then buy.
+	// An attempt that is rolled back after it has reserved a unit may leave that to a new order. Nearly all runs leave none.
 	unsoldCount := 250 - counts["committed"]/2
-	assert.LessOrEqual(c.t, unsoldCount, 250/2, "unsold units, of which an order's two copies lock at most two")
+	assert.LessOrEqual(c.t, unsoldCount, 5, "unsold units")
 	assert.EqualValues(c.t, unsoldCount, c.readStock("duplicates"))
 	later := c.placeConcurrently(unsoldCount, func(index int) *jorvikv1.PlaceOrderRequest { return newOrder("duplicates", 500+index) })
 	assert.Equal(c.t, unsoldCount, countOutcomes(later)["committed"])

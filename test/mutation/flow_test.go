@@ -15,6 +15,7 @@ const (
 	burstTrace      = "test/sim/TestBurstQueuesAlsoAfterAnOverload"
 	sellingTrace    = "test/sim/TestOrdersForASellingItemWaitForNoLock"
 	returnTrace     = "test/sim/TestUnitsAreOnSaleOnceTheCallThatReturnedThemIsAnswered"
+	twoSendsTest    = "internal/kv/mvcc/TestTwoSendsOfOneOrderReserveItsUnitsOnce"
 	stockModelTest  = "internal/kv/mvcc/TestStockAnswersMatchModel"
 	lateReplyTest   = "internal/kv/txn/TestLateReplyRejectsNoTransactionThatFollowsARestock"
 	inboxTest       = "internal/base/flow/TestInboxTakesABurstAndStaysShortUnderOverload"
@@ -53,10 +54,14 @@ var flowRules = []struct {
 	{"a waiter is refused, not unknown", contentionTrace, edit{"kv/txn/admission.go", `unreachable", ErrOverloaded`, `unreachable", ErrUnavailable`}},
 	{"restocks pass the waiters", contentionTrace, edit{"kv/txn/admission.go", " && !new(t.getMutation(i)).IsIncrement()", ""}},
 	{"a key's window outlasts its bursts", "internal/kv/router/TestWindowOfAKeyOutlastsThePauseBetweenItsBursts", edit{"kv/router/windows.go", ", Horizon: flow.KeyHorizon", ""}},
-	{"S34 a selling item has no waiters", sellingTrace, edit{"kv/mvcc/stock_reserved.go", "e.isSelling(row, command.StartTS, now) &&", "now < 0 &&"}},
-	{"S34 own locks reject no order", stockModelTest, edit{"kv/mvcc/stock_reserved.go", " - r.getUnitsByPrimary()[ownHash]", ""}},
-	{"S34 younger locks reject no cart", stockModelTest, edit{"kv/mvcc/stock_reserved.go", "!command.AwaitsYoungerLocks ||", "true ||"}},
-	{"S34 carts do not wait for scarce items", sellingTrace, edit{"kv/txn/attempt_commands.go", " && !a.hasScarceKey", ""}},
+	{"S34 a selling item has no waiters", sellingTrace, edit{"kv/mvcc/stock_reserved.go", "!e.isSelling(row, command.StartTS, now)", "now >= 0"}},
+	{"S34 own locks reject no order", stockModelTest, edit{"kv/mvcc/reserving_locks.go", " - own.getDecrement()", ""}},
+	{"S34 an order reserves once", twoSendsTest, edit{"kv/mvcc/reserving_locks.go", "removeOrder(primaryHash)\n\trow.", "units += 0\n\trow."}},
+	{"S34 a committed order reserves nothing", twoSendsTest, edit{"kv/mvcc/reserving_locks.go", "e.decidedOrders.add(row.hash ^ primaryHash)", ""}},
+	{"S34 a repeat reserves nothing", "test/sim/TestRepeatsOfCommittedOrdersRejectNoOtherOrder", edit{"kv/txn/attempt_commands.go", "a.keys[index].mayExhaust && !a.keys[index].mayBeReserved", "false"}},
+	{"S34 a rejection awaits its reservations", "internal/kv/txn/TestRejectionWaitsForTheEndOfItsReservation", edit{"kv/txn/reserving_locks.go", "t.endingCount == 0 || result.Err != nil", "true"}},
+	{"S34 a repeat ends earlier reservations", "internal/kv/txn/TestRepeatEndsTheReservationOfADeadCoordinator", edit{"kv/txn/attempt_outcome.go", "a.endEarlierReservations()", ""}},
+	{"S34 standby orders are bounded", "internal/kv/mvcc/TestOrdersFailOnceEnoughOthersWaitForALockThatReservesNothing", edit{"kv/mvcc/standby_orders.go", "< unreservedUnits+spareStandbyCount", "< 1<<40"}},
 	{"S34 increments do not starve waiters", "internal/kv/shard/TestOverlappingIncrementsDoNotStarveARejection", edit{"kv/mvcc/stock_reserved.go", "command.QueuedAtSlot != 0", "false"}},
 	{"S34 a failure settles stale locks", "internal/kv/shard/TestReservedFailureSettlesAnOrphanedLock", edit{"kv/shard/leader.go", "l.getQueue(row)", ""}},
 	{"S34 a return awaits its increments", returnTrace, edit{"kv/txn/attempt_outcome.go", "a.missingCommits++", ""}},

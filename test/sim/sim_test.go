@@ -33,7 +33,7 @@ var requiredPaths = []string{
 	"resident_rows_adopted",
 	"roll_forward", "rollback_before_prewrite", "prewrite_after_rollback", "commit_after_rollback", "fence_race",
 	"s9_floor", "s9_duplicate_prewrite", "blocked_by_older", "check_failed", "exhausted_key_checked", "guarded_keys_checked", "lock_swept",
-	"stock_reserved_while_selling", "stock_reserved_after_wait",
+	"stock_reserved_while_selling", "stock_reserved_after_wait", "scarce_lock_deferred", "rejection_awaited_end_of_reservation",
 	"fast_commit", "fast_attempt_fell_back", "fast_attempt_met_silent_shard", "fast_attempt_recovered_as_committed", "fast_attempt_recovered_as_rolled_back",
 	"fast_lock_refused_by_floor", "fast_lock_refused_to_closed_attempt", "fast_lock_refused_by_last_commit",
 	"fast_attempt_withdrawn", "withdrawal_refused",

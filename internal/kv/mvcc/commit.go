@@ -50,6 +50,9 @@ func (e *Evaluator) commitLock(lock *Lock, commitTS keyspace.Timestamp, now time
 		}
 		e.commits.add(lock.StartTS, commitTS, now)
 		e.sales.addCommit(lock, now)
+		if lock.isStockDecrement && (row.reservingLocks != nil || row.WaiterCount > 0) {
+			e.endReservation(row, lock.GetPrimary())
+		}
 	} else if lock.kind.IsExclusiveChange() {
 		// A repeated prewrite could otherwise apply a delta twice, or undo a later change of the gate (S9).
 		e.commits.add(lock.StartTS, commitTS, now)

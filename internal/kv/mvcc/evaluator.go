@@ -15,11 +15,12 @@ import (
 // entries that it has produced, so it is valid only while exactly those entries
 // apply to State, in order. It is not safe for concurrent use.
 type Evaluator struct {
-	state   *State
-	rows    rowTable
-	commits recentCommits
-	sales   recentSales
-	Floors  Floors
+	state         *State
+	rows          rowTable
+	commits       recentCommits
+	sales         recentSales
+	decidedOrders decidedOrders
+	Floors        Floors
 	// startedAt and inheritedCommitTS are the time and the state's highest commit_ts when the leadership began.
 	startedAt         time.Duration
 	inheritedCommitTS keyspace.Timestamp
@@ -141,6 +142,9 @@ func (e *Evaluator) evaluateWithoutLocking(row *Row, command *kv.Command, now ti
 		return e.closeAttempt(row, command.StartTS)
 	case kv.OpWithdraw:
 		return e.withdrawAttempt(row, command.StartTS)
+	case kv.OpEndReservation:
+		e.endReservation(row, command.Value)
+		return kv.Reply{Status: kv.StatusOK}
 	case kv.OpRollbackSecondary:
 		return e.rollbackSecondary(row, command.StartTS)
 	case kv.OpFence:

@@ -131,7 +131,6 @@ func (e *Evaluator) addLock(row *Row, request *kv.Lock, encoded kv.EncodedMutati
 	row.locks.add(lock)
 	if lock.kind.IsEscrow() {
 		row.reserve.add(&request.Mutation)
-		row.addPrimaryUnits(lock, lock.getDecrement())
 	}
 	return lock
 }
@@ -148,7 +147,7 @@ func (e *Evaluator) removeLock(lock *Lock) {
 	if lock.Failure == 0 {
 		if row.locks.remove(lock); lock.kind.IsEscrow() {
 			row.reserve.remove(lock.delta)
-			row.addPrimaryUnits(lock, -lock.getDecrement())
+			row.reservingLocks.removeLock(lock)
 		}
 	}
 	e.locks.remove(lock.Slot)

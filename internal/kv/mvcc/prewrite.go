@@ -19,6 +19,7 @@ const maxComparedLockCount = 1024
 var (
 	pathPrewriteAfterRollback = coverage.NewPath("prewrite_after_rollback")
 	pathBlockedByOlder        = coverage.NewPath("blocked_by_older")
+	pathLockDeferred          = coverage.NewPath("scarce_lock_deferred")
 	pathInsertBehindChange    = coverage.NewPath("insert_behind_fast_change")
 )
 
@@ -31,10 +32,18 @@ func (e *Evaluator) prewrite(row *Row, command *kv.Command, now time.Duration, r
 			pathBlockedByOlder.Record()
 			status = kv.StatusBlocked
 		}
+		isScarce := status == kv.StatusOK && e.isScarce(row, command, now)
 		switch {
+		case isScarce && command.MayBeRepeat && command.Op != kv.OpPrewriteFirst:
+			pathLockDeferred.Record()
+			*reply = kv.Reply{Status: kv.StatusDeferred}
+			return
 		case status == kv.StatusOK:
 			if lock = e.addLock(row, &command.Lock, command.Encoded, e.lastSlot+1, now); command.Op == kv.OpPrewriteFast {
 				lock.MinCommitTS = e.Floors.chooseMinCommitTS(row, &command.Lock)
+			}
+			if isScarce && !command.MayBeRepeat {
+				e.addReservation(lock)
 			}
 		case e.mayLogFailure(command, status):
 			failure := command.Lock

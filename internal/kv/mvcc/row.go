@@ -31,12 +31,14 @@ type Row struct {
 	QueuedPrewriteCount int32
 	// maxScorePeriod is the getSalesPeriod in which recentSales has given the row its highest score, or zero.
 	maxScorePeriod uint32
-	// unitsByPrimary, unless nil, sums the locked decrements by the hash of their primary key.
-	unitsByPrimary map[uint64]uint64
+	// reservingLocks is nil until the row has had one.
+	reservingLocks *reservingLocks
 	// History is complete only if isLoaded.
 	History
 
 	key []byte
+	// standby may be nil.
+	standby *standbyOrders
 	// ExclusiveChangePriority belongs to the caller. It is that of the oldest waiting exclusive change, or zero.
 	ExclusiveChangePriority keyspace.Timestamp
 }

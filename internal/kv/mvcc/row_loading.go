@@ -72,7 +72,8 @@ func (e *Evaluator) readsRow(row *Row, command *kv.Command) bool {
 
 // mayReadRow is readsRow for a row without locks.
 func mayReadRow(command *kv.Command) bool {
-	return !command.Op.IsSecondary() && !command.Op.IsRead() && command.Op != kv.OpCloseAttempt && command.Kind != kv.InsertDependent
+	return !command.Op.IsSecondary() && !command.Op.IsRead() && command.Op != kv.OpCloseAttempt && command.Op != kv.OpEndReservation &&
+		command.Kind != kv.InsertDependent
 }
 
 func expectsAbsentKey(command *kv.Command) bool {

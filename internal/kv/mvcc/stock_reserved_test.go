@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -20,19 +21,27 @@ type stockModel struct {
 	clock  ts
 	value  int64
 	locks  []kv.Lock
+	// reserving has the lock that reserves units for each order, and decided the orders that may have no such lock.
+	reserving map[string]kv.Lock
+	decided   map[string]bool
 }
 
-// TestStockAnswersMatchModel requires each answer to be true of the model, and the locks of a selling counter to delay no single line.
+// TestStockAnswersMatchModel requires each answer to be true of the model, and the reserving locks of a selling counter to delay no order.
 func TestStockAnswersMatchModel(t *testing.T) {
 	statusCounts := map[kv.Status]int{}
 	for seed := range uint64(200) {
 		m := stockModel{harness: newHarness(t), random: rand.New(rand.NewPCG(seed, 0)), clock: 10, value: 20}
+		m.reserving, m.decided = map[string]kv.Lock{}, map[string]bool{}
 		m.evaluate(createCounter(1, m.value))
 		m.evaluate(commit(1, 2))
 		for range 500 {
 			switch choice := m.random.IntN(200); {
 			case choice == 0:
 				m.changeLeader()
+				clear(m.reserving)
+				clear(m.decided)
+			case choice < 5:
+				m.endReservation(m.drawPrimary())
 			case choice < 110:
 				statusCounts[m.sendDecrement()]++
 			case choice < 135:
@@ -43,7 +52,7 @@ func TestStockAnswersMatchModel(t *testing.T) {
 			m.apply()
 		}
 	}
-	for _, status := range []kv.Status{ok, kv.StatusOutOfBounds, kv.StatusReserved, kv.StatusBlocked, MustWait} {
+	for _, status := range []kv.Status{ok, kv.StatusOutOfBounds, kv.StatusReserved, kv.StatusDeferred, kv.StatusBlocked, MustWait} {
 		require.Greater(t, statusCounts[status], 500, "answers with status %d", status)
 	}
 }
@@ -60,18 +69,23 @@ func (m *stockModel) sendDecrement() kv.Status {
 	quantity := 1 + m.random.Int64N(3)
 	command := decrement(m.clock, quantity)
 	command.Op = []kv.Op{kv.OpCheck, kv.OpPrewrite, kv.OpPrewriteFirst}[m.random.IntN(3)]
-	command.Primary, command.Priority = makeKey(fmt.Sprint("order ", m.random.IntN(4))), m.clock-ts(m.random.IntN(10))
-	command.MayExhaust, command.AwaitsYoungerLocks = m.random.IntN(10) > 0, m.random.IntN(2) == 0
+	command.Primary, command.Priority = m.drawPrimary(), m.clock-ts(m.random.IntN(10))
+	command.MayExhaust, command.MayBeRepeat = m.random.IntN(10) > 0, m.random.IntN(4) == 0
 	var decrements, competing, increments int64
 	for _, lock := range m.locks {
 		decrements, increments = decrements-min(lock.Delta, 0), increments+max(lock.Delta, 0)
-		if !slices.Equal(lock.Primary, command.Primary) && (!command.AwaitsYoungerLocks || isOlder(&lock.Attempt, &command.Attempt)) {
-			competing -= min(lock.Delta, 0)
+	}
+	for primary, lock := range m.reserving {
+		if primary != string(command.Primary) {
+			competing -= lock.Delta
 		}
 	}
 	isSelling := m.evaluator.isSelling(&Row{key: ruleKey, hash: hashKey(ruleKey)}, command.StartTS, 0)
+	isScarce := command.MayExhaust && m.value < (scarcityFactor+1)*(decrements+quantity) && (isSelling || m.countSharedLocks() >= 8)
 	expected := []kv.Status{kv.StatusBlocked, MustWait}
 	switch {
+	case m.value-decrements >= quantity && isScarce && command.MayBeRepeat && command.Op == kv.OpPrewrite:
+		expected = []kv.Status{kv.StatusDeferred}
 	case m.value-decrements >= quantity:
 		expected = []kv.Status{ok}
 	case m.value+increments < quantity:
@@ -82,20 +96,93 @@ func (m *stockModel) sendDecrement() kv.Status {
 	actual := m.evaluate(command).Status
 	require.Contains(m.t, expected, actual, "%+v with value %d and locks %+v", command, m.value, m.locks)
 	if actual == ok && command.Op != kv.OpCheck {
-		m.locks = append(m.locks, command.Lock)
+		if m.locks = append(m.locks, command.Lock); isScarce && !command.MayBeRepeat && !m.decided[string(command.Primary)] {
+			m.reserving[string(command.Primary)] = command.Lock
+		}
 	}
 	return actual
+}
+
+// drawPrimary returns one of a few orders, which later ones replace. They are too few to fill the standby orders.
+func (m *stockModel) drawPrimary() []byte {
+	return makeKey(fmt.Sprint("order ", int(m.clock)/32+m.random.IntN(4)))
+}
+
+func (m *stockModel) countSharedLocks() int32 {
+	row := m.evaluator.Pin(ruleKey)
+	defer m.evaluator.Unpin(row)
+	return row.sharedCount
+}
+
+func (m *stockModel) endReservation(primary []byte) {
+	require.Equal(m.t, ok, m.evaluate(newEndReservation(primary)).Status)
+	m.decided[string(primary)] = true
+	delete(m.reserving, string(primary))
+}
+
+func newEndReservation(primary []byte) kv.Command {
+	return kv.Command{Op: kv.OpEndReservation, Lock: kv.Lock{Mutation: kv.Mutation{Key: ruleKey, Value: primary}}}
 }
 
 func (m *stockModel) settleLock(index int) {
 	lock := m.locks[index]
 	m.locks = slices.Delete(m.locks, index, index+1)
 	if m.random.IntN(4) == 0 {
-		m.evaluate(rollback(lock.StartTS))
+		if m.evaluate(rollback(lock.StartTS)); m.reserving[string(lock.Primary)].StartTS == lock.StartTS {
+			delete(m.reserving, string(lock.Primary))
+		}
 		return
+	}
+	if row := m.evaluator.rows.find(ruleKey, hashKey(ruleKey)); lock.IsStockDecrement() && row.reservingLocks != nil {
+		m.decided[string(lock.Primary)] = true
+		delete(m.reserving, string(lock.Primary))
 	}
 	m.evaluate(commit(lock.StartTS, m.clock+1))
 	m.value += lock.Delta
+}
+
+// newSellingCounter returns a counter that has sold eight units, and has stock left.
+func newSellingCounter(t *testing.T, stock int64) (h *harness, clock *keyspace.Timestamp) {
+	h, clock = newHarness(t), new(keyspace.Timestamp(2))
+	h.evaluate(createCounter(1, stock+8))
+	h.evaluate(commit(1, 2))
+	for range 8 {
+		require.Equal(t, ok, h.sendPlacement(clock))
+		h.evaluate(commit(*clock, *clock+1))
+	}
+	return h, clock
+}
+
+func TestTwoSendsOfOneOrderReserveItsUnitsOnce(t *testing.T) {
+	for _, steps := range []string{"send send", "send send commit", "send commit send"} {
+		t.Run(steps, func(t *testing.T) {
+			h, clock := newSellingCounter(t, 2)
+			firstTS := *clock + 2
+			for step := range strings.FieldsSeq(steps) {
+				if step == "send" {
+					require.Equal(t, ok, h.sendPlacementOf(clock, makeKey("repeated")))
+				} else {
+					h.evaluate(commit(firstTS, *clock+1))
+				}
+			}
+			require.Equal(t, MustWait, h.sendPlacement(clock))
+		})
+	}
+}
+
+func TestOrdersFailOnceEnoughOthersWaitForALockThatReservesNothing(t *testing.T) {
+	h, clock := newSellingCounter(t, 1)
+	require.Equal(t, ok, h.sendPlacementOf(clock, makeKey("rejected")))
+	require.Equal(t, kv.StatusReserved, h.sendPlacement(clock))
+	h.evaluate(newEndReservation(makeKey("rejected")))
+	for range 100 {
+		require.Equal(t, MustWait, h.sendPlacementOf(clock, makeKey("first")))
+	}
+	for range spareStandbyCount {
+		require.Equal(t, MustWait, h.sendPlacement(clock))
+	}
+	require.Equal(t, kv.StatusReserved, h.sendPlacement(clock))
+	require.Equal(t, MustWait, h.sendPlacementOf(clock, makeKey("first")))
 }
 
 func TestCounterIsSellingWhileItsLocksMostlyCommit(t *testing.T) {
@@ -164,8 +251,12 @@ func TestSoldOutItemIsStillSellingWhenItsHoldsExpire(t *testing.T) {
 
 // sendPlacement advances clock, and prewrites a placement's decrement of one unit with that start_ts.
 func (h *harness) sendPlacement(clock *keyspace.Timestamp) kv.Status {
+	return h.sendPlacementOf(clock, makeKey(fmt.Sprint("order ", *clock)))
+}
+
+func (h *harness) sendPlacementOf(clock *keyspace.Timestamp, primary []byte) kv.Status {
 	*clock += 2
 	command := decrement(*clock, 1)
-	command.Op, command.Primary, command.MayExhaust = kv.OpPrewriteFirst, makeKey(fmt.Sprint("order ", *clock)), true
+	command.Op, command.Primary, command.MayExhaust = kv.OpPrewriteFirst, primary, true
 	return h.evaluate(command).Status
 }

@@ -237,7 +237,7 @@ func (l *leader) tryEvaluate(row *mvcc.Row, r *request) bool {
 		return false
 	}
 	l.finishEvaluation(r, &reply)
-	if reply.Status == kv.StatusReserved {
+	if reply.Status == kv.StatusReserved || reply.Status == kv.StatusDeferred {
 		l.getQueue(row) // Otherwise an orphaned lock would hold its units until the sweep.
 	}
 	if r.Op == kv.OpRollbackSecondary {

@@ -23,6 +23,8 @@ type transaction struct {
 	isFinished  bool
 	// hasScarceKey is set if a MayExhaust mutation had recently lacked units when the transaction started.
 	hasScarceKey bool
+	// isPrimaryFree is set once a check or a lock has shown that the primary had no outcome and no other attempt's lock.
+	isPrimaryFree bool
 	// stockKeyCount counts the MayExhaust mutations.
 	stockKeyCount int32
 	// timedUntil is the end of the time that stageTimes covers.
@@ -42,7 +44,8 @@ type transaction struct {
 	caller       *flow.Caller
 	// lookupTimestamps, unless nil, were requested beside the lookup that preceded the transaction.
 	lookupTimestamps *startTimestamps
-	stageTimes       stageTimes
+	endingReservations
+	stageTimes stageTimes
 }
 
 // options holds the fields of a Transaction apart from its mutations.
@@ -80,7 +83,7 @@ func (t *transaction) finish(result Result) {
 		result.IsOwnFence = result.Status == kv.StatusFenced && t.fence != nil && bytes.Equal(result.Value, t.fence)
 		t.worker.recordFinish(t, result)
 		t.reportIfSlow(StageCommit, 0, &result)
-		t.worker.queueResult(t.Handler, result)
+		t.queueResultAfterReservations(result)
 	}
 }
 
@@ -123,6 +126,8 @@ type attempt struct {
 	retryCount     uint8
 	hasWaited      bool
 	hasClassicLock bool
+	// hasDeferredLock is set while a prewrite that was answered StatusDeferred has yet to be repeated.
+	hasDeferredLock bool
 
 	startTS keyspace.Timestamp
 	// batch is set while a recovery may commit the attempt, which is then fast.
@@ -232,7 +237,7 @@ func (a *attempt) startPrewrites() {
 }
 
 func (a *attempt) prewriteUnsentKeys() {
-	a.state, a.waitDeadline = stateLocking, 0
+	a.state, a.waitDeadline, a.hasDeferredLock = stateLocking, 0, false
 	op := kv.OpPrewrite
 	if a.isFast() {
 		op = kv.OpPrewriteFast
@@ -250,6 +255,13 @@ func (a *attempt) handlePrewrite(index int, reply *kv.Reply) {
 		return
 	}
 	a.states[index] = 0
+	if reply.Status == kv.StatusDeferred {
+		a.handleDeferredLock(index)
+		return
+	}
+	if a.retryCount == 0 && (reply.Slot != 0 || !reply.WasResent) {
+		a.keys[index].mayBeReserved = false // No copy of the prewrite can get a lock.
+	}
 	if reply.WasResent && index > 0 {
 		// Without a rollback, a copy that has crossed this reply would wait, and become an orphaned lock.
 		a.states[index] = keyLocked
@@ -296,7 +308,7 @@ func (a *attempt) handleLock(index int, reply *kv.Reply) {
 	// A wait for the first key lengthens the lifetime of no lock.
 	a.states[index], a.hasWaited = keyLocked|keyState(reply.Slot), a.hasWaited || reply.HasWaited && a.state != stateLockingFirst
 	a.commitTS, a.hasClassicLock = max(a.commitTS, reply.CommitTS), a.hasClassicLock || reply.CommitTS == 0
-	a.missingLocks--
+	a.missingLocks, a.isPrimaryFree = a.missingLocks-1, a.isPrimaryFree || index == 0
 	switch {
 	case a.state == stateRejecting:
 		a.continueRejection()
@@ -304,6 +316,8 @@ func (a *attempt) handleLock(index int, reply *kv.Reply) {
 		a.state, a.worker.lockedAttempts = stateLocked, append(a.worker.lockedAttempts, a)
 	case a.state == stateLockingFirst:
 		a.prewriteUnsentKeys()
+	case a.hasDeferredLock:
+		a.repeatDeferredPrewrites()
 	case a.state == stateLockingLeading && index > 0:
 		pathLeadingKeyLocked.Record()
 		a.worker.scarceKeys.markAvailable(&a.mutations, index)

@@ -92,6 +92,7 @@ func (a *attempt) handleCheck(index int, reply *kv.Reply) {
 	case kv.StatusOK, kv.StatusBlocked:
 		if reply.Status == kv.StatusOK {
 			a.worker.scarceKeys.markAvailable(&a.mutations, index)
+			a.isPrimaryFree = a.isPrimaryFree || index == 0
 		} else if a.firstKey == noKey { // Prewriting every key would only find the same lock.
 			a.firstKey = index
 		}

@@ -35,6 +35,9 @@ func (a *attempt) send(op kv.Op, index int, deadline time.Duration) keyState {
 		a.worker.router.SendSecondaryCommit(position, commit, deadline)
 		return 0
 	}
+	if a.isPrimaryFree && op.IsPrewrite() {
+		a.keys[index].mayBeReserved = a.keys[index].mayExhaust
+	}
 	var options router.WriteOptions
 	if a.expiresOnSilence(op, index) {
 		options = router.ExpiresOnSilence
@@ -58,11 +61,12 @@ func (a *attempt) AppendCommand(buffer []byte, id kv.RequestID, tag int) []byte 
 				header.BatchID = kv.OpenBatchID
 			}
 		}
-		// Two carts that reject each other leave their units unsold, unless other orders already compete for them.
-		awaitsYoungerLocks := a.stockKeyCount > 1 && !a.hasScarceKey
-		return append(kv.AppendMutationHeader(buffer, id, op, &header, awaitsYoungerLocks), a.getBody(index)...)
+		mayBeRepeat := a.keys[index].mayExhaust && !a.keys[index].mayBeReserved
+		return append(kv.AppendMutationHeader(buffer, id, op, &header, mayBeRepeat), a.getBody(index)...)
 	case op.IsCommit():
 		return kv.AppendCommit(buffer, id, op, a.startTS, a.commitTS, a.hasWaited, a.getKey(index))
+	case op == kv.OpEndReservation:
+		return kv.AppendCall(buffer, id, op, 0, a.getKey(index), a.getKey(0))
 	case op == kv.OpFence || op == kv.OpReject:
 		return kv.AppendCall(buffer, id, op, a.startTS, a.getKey(index), a.fence)
 	default:
@@ -111,6 +115,8 @@ func (a *attempt) HandleReply(tag int, reply *kv.Reply) {
 	switch {
 	case op == kv.OpCommitAwaited:
 		a.handleAwaitedCommit(tag>>opBits, reply)
+	case op == kv.OpEndReservation:
+		a.handleEndedReservation()
 	case a.state == stateEnded || a.abandonment.hasBegun:
 	case op == kv.OpCheck:
 		if a.state <= stateLockingFirst {

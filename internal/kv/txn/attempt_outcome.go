@@ -22,6 +22,9 @@ func isPrimaryDecided(index int, reply *kv.Reply) bool {
 // handleFailedCondition ends the transaction with the primary's answer (S7), or with that of the votes (S35).
 func (a *attempt) handleFailedCondition(index int, reply *kv.Reply) {
 	if isPrimaryDecided(index, reply) {
+		if reply.Status == kv.StatusFenced && !a.isFinished {
+			a.endEarlierReservations()
+		}
 		a.handleDecision(reply)
 		return
 	}

@@ -41,18 +41,26 @@ func (a *attempt) chooseLeadingKey() {
 }
 
 // handleLoggedFailure takes a failure that precedes all earlier ones in the order of votes. No one can commit the attempt
-// now, so it releases the later keys. It then waits for the locks of the primary and of the earlier keys.
+// now, so it releases the later keys and all reserved stock. It then waits for the locks of the primary and of the earlier keys.
 func (a *attempt) handleLoggedFailure(index int) {
 	getRank := func(index int) int { return getVoteRank(index, int(a.leadingIndex), len(a.states)) }
 	a.state, a.states[index], a.missingLocks = stateRejecting, keyLocked, 0
+	lacksVote := false
 	for i := range a.states {
-		if i > 0 && getRank(i) > getRank(index) {
+		isLater := i > 0 && getRank(i) > getRank(index)
+		if isLater || i != index && a.keys[i].mayBeReserved {
 			a.rollBackKey(i)
-		} else if !a.states[i].mayBeLocked() {
-			a.missingLocks++
+		}
+		if !isLater && !a.states[i].mayBeLocked() {
+			a.missingLocks, lacksVote = a.missingLocks+1, lacksVote || a.states[i] == 0
 		}
 	}
-	a.continueRejection()
+	if lacksVote {
+		a.awaitFence()
+	} else {
+		a.endReservations()
+		a.continueRejection()
+	}
 }
 
 // continueRejection answers once the primary and every earlier key have a fast lock. The attempt then never aborts or withdraws.
@@ -78,4 +86,5 @@ func (a *attempt) awaitFence() {
 		a.rollBack()
 	}
 	a.askPrimary(kv.OpFence, a.getDeadline())
+	a.endReservations()
 }

@@ -28,6 +28,8 @@ type keySummary struct {
 	mayExhaust, isAwaited bool
 	// hasHadTurn is set once the transaction has passed the queue of the key's shard.
 	hasHadTurn bool
+	// mayBeReserved is set while an attempt may have a reserving lock on the key (S34).
+	mayBeReserved bool
 }
 
 // measureBodies returns about the size that encode appends, and not less for a placement.

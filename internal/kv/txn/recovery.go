@@ -84,6 +84,9 @@ func (r *attemptRecovery) addVote(rank int, added vote) {
 		r.finish(kv.Settlement{}, nil)
 	default:
 		pathRecoveryRejection.Record()
+		for _, key := range r.keys { // These leave a round before anyone can learn of the fence (S34).
+			r.worker.send(&call{op: kv.OpEndReservation, key: key, value: r.primary.Key, done: func(Result) {}})
+		}
 		failure := r.votes[first]
 		fence, err := r.worker.config.FastLayout.BuildFence(r.primary.Key, r.primary.Value, failure.mutationIndex, failure.Status)
 		r.finish(kv.Settlement{Fence: fence}, err)

@@ -147,7 +147,7 @@ func TestAbandonedAttemptsChangeStockOnce(t *testing.T) {
 	}))
 	// An order that meets the orphaned locks of others may get STOCK_RESERVED, and leave their units to new orders.
 	unsoldCount := 150 - countCommitted(f.placeOrders(orders))
-	require.LessOrEqual(t, unsoldCount, 150/2, "unsold units, of which an order's two attempts lock at most two")
+	require.LessOrEqual(t, unsoldCount, 5, "unsold units")
 	f.requireCatalog(int64(unsoldCount), int64(8500+10*unsoldCount))
 	require.Equal(t, unsoldCount, countCommitted(f.placeOrders(newOrders("new", 200))))
 	f.requireCatalog(0, 8500)
