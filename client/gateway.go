@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -23,7 +24,8 @@ import (
 )
 
 const (
-	maxResponseBytes   = 256 << 20 // A page of 10,000 orders of the largest size.
+	// maxResponseBytes is gRPC's own limit. A gateway bounds its replies, and a lower one would fail a valid read.
+	maxResponseBytes   = math.MaxInt32
 	receiveWindowBytes = 16 << 20
 )
 
@@ -35,10 +37,11 @@ type gateway struct {
 	sender     *orderSender
 
 	isAvailable  atomic.Bool // A preference in selectGateway, never a requirement.
-	hasResponded atomic.Bool // Set by every response, cleared by monitorHealth.
+	hasResponded atomic.Bool // Set by every response and each part of a large one, cleared by monitorHealth.
 	watchCount   atomic.Int64
 	// silentSince is the start of the first health check that has failed since the last response, or nil.
 	silentSince atomic.Pointer[time.Time]
+	checks      checkHistory
 
 	// isAvoided means that hostName prefers other gateways of the name, even unavailable ones.
 	isAvoided atomic.Bool
@@ -55,13 +58,14 @@ type gateway struct {
 
 // newGateway starts to connect to address through the gRPC resolver of scheme.
 func newGateway(client *Client, scheme, address string, options ...grpc.DialOption) (*gateway, error) {
-	options = slices.Concat(client.config.GetDialOptions(), options, client.config.extraDialOptions)
-	connection, err := client.pin.Dial(scheme, address, options...)
-	if err != nil {
+	g := &gateway{client: client, address: address}
+	progress := grpc.WithTransportCredentials(progressCredentials{client.config.getCredentials(), &g.hasResponded})
+	options = slices.Concat(client.config.GetDialOptions(), []grpc.DialOption{progress}, options, client.config.extraDialOptions)
+	var err error
+	if g.connection, err = client.pin.Dial(scheme, address, options...); err != nil {
 		return nil, err
 	}
-	connection.Connect()
-	g := &gateway{client: client, address: address, connection: connection}
+	g.connection.Connect()
 	g.sender = newOrderSender(g)
 	g.lifetime, g.cancel = context.WithCancel(client.lifetime)
 	g.session, g.cancelSession = context.WithCancel(g.lifetime)
@@ -102,14 +106,20 @@ func (c Config) GetDialOptions() []grpc.DialOption {
 	if c.Token != "" {
 		options = append(options, grpc.WithPerRPCCredentials(bearerToken(c.Token)))
 	}
+	if c.TLS == nil && c.requiresLoopback() {
+		options = append(options, grpc.WithNoProxy()) // A proxy on loopback would pass the check of the peer's address.
+	}
+	return append(options, grpc.WithTransportCredentials(c.getCredentials()))
+}
+
+func (c Config) getCredentials() credentials.TransportCredentials {
 	switch {
 	case c.TLS != nil:
-		return append(options, grpc.WithTransportCredentials(credentials.NewTLS(c.TLS)))
+		return credentials.NewTLS(c.TLS)
 	case c.requiresLoopback():
-		// A proxy on loopback would pass the check of the peer's address.
-		return append(options, grpc.WithTransportCredentials(local.NewCredentials()), grpc.WithNoProxy())
+		return local.NewCredentials()
 	default:
-		return append(options, grpc.WithTransportCredentials(insecure.NewCredentials()))
+		return insecure.NewCredentials()
 	}
 }
 
@@ -128,7 +138,8 @@ func (g *gateway) cancelRequests() {
 }
 
 // monitorHealth distinguishes an unresponsive gateway from a slow order, which may wait many seconds
-// for a shard. It sends no health check to a gateway that is idle or responding, unless its share is paused.
+// for a shard. It sends no health check to a gateway that is idle or responding, unless its share is paused
+// or its order stream is stalling.
 func (g *gateway) monitorHealth() {
 	interval := g.client.config.FailoverTimeout / 8
 	for sleep(g.lifetime, interval) {
@@ -136,7 +147,7 @@ func (g *gateway) monitorHealth() {
 		if hasResponded {
 			g.silentSince.Store(nil)
 		}
-		if !g.isAvailable.Load() || g.meter.IsPaused() || (!hasResponded && g.isInUse()) {
+		if !g.isAvailable.Load() || g.meter.IsPaused() || g.sender.isStalling.Load() || (!hasResponded && g.isInUse()) {
 			g.checkHealth()
 		}
 	}
@@ -148,7 +159,11 @@ func (g *gateway) checkHealth() {
 	defer cancel()
 	var header metadata.MD
 	startTime := time.Now()
+	g.checks.recordStart(startTime)
 	response, err := grpc_health_v1.NewHealthClient(g.connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{}, grpc.Header(&header))
+	defer func() {
+		g.checks.recordEnd(time.Now(), g.isAvailable.Load() && status.Code(err) != codes.DeadlineExceeded)
+	}()
 	if code := status.Code(err); code == codes.Unavailable || code == codes.DeadlineExceeded {
 		g.silentSince.CompareAndSwap(nil, &startTime)
 	} else {

@@ -43,6 +43,15 @@ func (c *Client) getRecentItemAlone(ctx context.Context, read recentItemRead) (*
 	return c.catalogService.GetItem(ctx, &jorvikv1.GetItemRequest{ItemId: read.itemID, MaxStalenessMs: read.maxStalenessMs})
 }
 
+// getItemsTogether needs only the role stock, unlike ReadSnapshot.
+func (c *Client) getItemsTogether(ctx context.Context, itemIDs []string) ([]answer[*jorvikv1.Item], error) {
+	reads := make([]recentItemRead, len(itemIDs))
+	for index, itemID := range itemIDs {
+		reads[index].itemID = itemID
+	}
+	return c.getRecentItems(ctx, reads, false)
+}
+
 func (c *Client) getCachedItemsTogether(ctx context.Context, reads []recentItemRead) ([]answer[*jorvikv1.Item], error) {
 	return c.getRecentItems(ctx, reads, true)
 }

@@ -36,11 +36,12 @@ type mockGateway struct {
 	jorvikv1.UnimplementedCatalogServiceServer
 
 	// answerOrder returns nil to drop the order, or an error to end the stream. The default commits.
-	answerOrder  func(*jorvikv1.PlaceOrderRequest) (*jorvikv1.PlaceOrderResult, error)
-	authorize    func(context.Context) error
-	adjustStock  func() (*jorvikv1.AdjustStockResponse, error)
-	captureOrder func(ctx context.Context, orderID string, isBatched bool) error
-	listItems    func(*jorvikv1.ListItemsRequest) (*jorvikv1.ListItemsResponse, error)
+	answerOrder   func(*jorvikv1.PlaceOrderRequest) (*jorvikv1.PlaceOrderResult, error)
+	authorize     func(context.Context) error
+	adjustStock   func() (*jorvikv1.AdjustStockResponse, error)
+	captureOrder  func(ctx context.Context, orderID string, isBatched bool) error
+	listItems     func(*jorvikv1.ListItemsRequest) (*jorvikv1.ListItemsResponse, error)
+	serverOptions []grpc.ServerOption
 
 	address      string
 	server       *grpc.Server
@@ -72,7 +73,7 @@ func newInMemoryClient(t testing.TB, config client.Config, gateways ...*mockGate
 }
 
 func serveGateway(t testing.TB, gateway *mockGateway, listener net.Listener) *mockGateway {
-	gateway.server = grpc.NewServer(grpc.ForceServerCodecV2(jorvikv1.Codec{}), grpc.WaitForHandlers(true),
+	gateway.server = grpc.NewServer(append(gateway.serverOptions, grpc.ForceServerCodecV2(jorvikv1.Codec{}), grpc.WaitForHandlers(true),
 		grpc.UnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 			if gateway.isPaused.Load() {
 				<-ctx.Done()
@@ -82,7 +83,7 @@ func serveGateway(t testing.TB, gateway *mockGateway, listener net.Listener) *mo
 				return nil, status.Error(codes.Unavailable, "no gateway is ready")
 			}
 			return handler(ctx, request)
-		}))
+		}))...)
 	jorvikv1.RegisterOrderServiceServer(gateway.server, gateway)
 	jorvikv1.RegisterCatalogServiceServer(gateway.server, gateway)
 	grpc_health_v1.RegisterHealthServer(gateway.server, mockHealth{})

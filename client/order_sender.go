@@ -23,6 +23,8 @@ type orderSender struct {
 	gateway *gateway
 	wakeup  chan struct{}
 	stream  atomic.Pointer[orderStream] // Written by run.
+	// isStalling means that stream may soon need a replacement.
+	isStalling atomic.Bool
 
 	mutex    sync.Mutex
 	queue    []*pendingOrder
@@ -79,7 +81,7 @@ func (s *orderSender) sendQueuedOrders() {
 			s.retryQueuedOrders(status.Errorf(codes.Unavailable, "gateway %s is shutting down or replacing the connection", s.gateway.address))
 			return
 		}
-		if isOpen && stream.needsReplacement() {
+		if isOpen && stream.stalledAt.Load() != nil {
 			_ = stream.stream.CloseSend()
 			s.retireStream(stream)
 			isOpen = false
@@ -139,12 +141,11 @@ func (s *orderSender) retryQueuedOrders(cause error) {
 // expireOrders fails the queued and in-flight orders whose deadline has passed.
 func (s *orderSender) expireOrders(now time.Time) {
 	orders := s.removeQueuedOrders(func(order *pendingOrder) bool { return now.After(order.deadline) })
-	for _, stream := range s.listStreams() {
+	streams := s.listStreams()
+	for _, stream := range streams {
 		orders = append(orders, stream.removeExpiredOrders(now)...)
-		if stream.isAbandoned(now) {
-			stream.cancel()
-		}
 	}
+	s.replaceStalledStreams(now, streams)
 	for _, order := range orders {
 		s.client.expireOrder(order)
 	}

@@ -30,6 +30,8 @@ type orderStream struct {
 	message apicodec.Encoded // The sender's buffer.
 	// isDraining means that the gateway has asked for the stream to be closed.
 	isDraining atomic.Bool
+	// stalledAt is when the sender was asked to replace the stream, or nil.
+	stalledAt atomic.Pointer[time.Time]
 
 	mutex        sync.Mutex
 	batches      []*sentBatch // In sequence order.

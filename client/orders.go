@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
@@ -110,5 +112,9 @@ func (c *Client) readAlone(ctx context.Context, request *jorvikv1.ReadSnapshotRe
 // as SnapshotTs to make several reads and lists consistent with one another.
 func (c *Client) GetSnapshotTimestamp(ctx context.Context) (uint64, error) {
 	response, err := c.ReadSnapshot(ctx, &jorvikv1.ReadSnapshotRequest{})
+	if status.Code(err) == codes.PermissionDenied { // The role stock gets one only with items, which needs their shard.
+		page, err := c.catalogService.ListItems(ctx, &jorvikv1.ListItemsRequest{PageSize: 1})
+		return page.GetSnapshotTs(), err
+	}
 	return response.GetSnapshotTs(), err
 }

@@ -4,8 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
@@ -61,21 +59,4 @@ func indexRows[Row proto.Message](rows []Row, getID func(Row) string) func(ident
 		}
 		return selected
 	}
-}
-
-func (c *Client) getItemsTogether(ctx context.Context, itemIDs []string) ([]answer[*jorvikv1.Item], error) {
-	requests := make([]*jorvikv1.ReadSnapshotRequest, len(itemIDs))
-	for index := range itemIDs {
-		requests[index] = &jorvikv1.ReadSnapshotRequest{ItemIds: itemIDs[index : index+1]}
-	}
-	snapshots, err := c.readTogether(ctx, requests)
-	answers := make([]answer[*jorvikv1.Item], len(snapshots))
-	for index, snapshot := range snapshots {
-		if items := snapshot.response.Items; len(items) > 0 {
-			answers[index].response = items[0]
-		} else {
-			answers[index].err = status.Errorf(codes.NotFound, "item_id %q does not exist at snapshot_ts %d", itemIDs[index], snapshot.response.SnapshotTs)
-		}
-	}
-	return answers, err
 }

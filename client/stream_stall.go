@@ -11,9 +11,15 @@ import (
 	"github.com/jorvik-market/jorvik/internal/serving/balancer"
 )
 
-// A stream without an answer for maxStreamStall is replaced, because a load balancer keeps it on a
-// gateway that has become unready or is paused.
-const maxStreamStall = balancer.StallPause
+const (
+	// A stream without an answer for maxStreamStall is replaced, because a load balancer keeps it on a
+	// gateway that has become unready or is paused.
+	maxStreamStall = balancer.StallPause
+	// maxRetirementDelay is ample for a sender that is not blocked by flow control.
+	maxRetirementDelay = 250 * time.Millisecond
+	// maxStreamSilence exceeds the 20 s within which a running gateway gives each order a result.
+	maxStreamSilence = 21 * time.Second
+)
 
 // streamStall measures for how long an order stream has had no answer. The stream's mutex guards it.
 type streamStall struct {
@@ -24,6 +30,7 @@ type streamStall struct {
 	idleEndedAt time.Time
 	// hasExpiredOrders is set from an order's expiry until the next result.
 	hasExpiredOrders bool
+	hasAnswered      bool
 }
 
 func (s *streamStall) recordSend(now time.Time, hasPendingOrders bool) {
@@ -35,7 +42,7 @@ func (s *streamStall) recordSend(now time.Time, hasPendingOrders bool) {
 func (s *streamStall) recordResults(now time.Time, results []*jorvikv1.PlaceOrderResult, hasPendingOrders bool) {
 	s.lastResultAt, s.hasExpiredOrders = now, false
 	if slices.ContainsFunc(results, isAnswer) {
-		if s.startedAt = now; !hasPendingOrders {
+		if s.startedAt, s.hasAnswered = now, true; !hasPendingOrders {
 			s.startedAt = time.Time{}
 		}
 	}
@@ -59,28 +66,47 @@ func (s *streamStall) getDuration(now time.Time, hasPendingOrders bool) time.Dur
 	return duration
 }
 
-// needsReplacement reports whether the stream has stalled while its address leads to a ready gateway.
-// Otherwise a new stream would turn refusals into a balancer's errors, whose effect is unknown.
-func (s *orderStream) needsReplacement() bool {
-	s.mutex.Lock()
-	hasStalled := s.stall.getDuration(time.Now(), len(s.batches) > 0) > maxStreamStall
-	s.mutex.Unlock()
-	if !hasStalled {
-		return false
-	}
-	if s.gateway.checkHealth(); s.gateway.isAvailable.Load() {
-		return true
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.stall.startedAt = time.Time{}
-	return false
+// streamProgress is a reading of a streamStall.
+type streamProgress struct {
+	stall time.Duration
+	// silence is the time without any result for which the oldest pending order has waited.
+	silence                       time.Duration
+	hasPendingOrders, hasAnswered bool
 }
 
-// isAbandoned reports whether all orders of a silent stream have expired. A paused gateway neither ends a
-// stream nor unblocks its send. The margin excludes a send that is about to start.
-func (s *orderStream) isAbandoned(now time.Time) bool {
+func (s *orderStream) getProgress(now time.Time) streamProgress {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return len(s.batches) == 0 && s.stall.hasExpiredOrders && s.stall.getDuration(now, false) > 2*maxStreamStall
+	progress := streamProgress{hasPendingOrders: len(s.batches) > 0, hasAnswered: s.stall.hasAnswered}
+	if progress.stall = s.stall.getDuration(now, progress.hasPendingOrders); progress.hasPendingOrders {
+		progress.silence = min(now.Sub(s.batches[0].sentAt), now.Sub(s.stall.lastResultAt))
+	}
+	return progress
+}
+
+// replaceStalledStreams runs on the client's ticker, because a paused gateway neither ends a stream nor unblocks its send.
+func (s *orderSender) replaceStalledStreams(now time.Time, streams []*orderStream) {
+	current := s.stream.Load()
+	var progress streamProgress
+	if current != nil && current.isOpen() {
+		progress = current.getProgress(now)
+	}
+	checkWindow := 2 * s.client.config.FailoverTimeout
+	s.isStalling.Store(progress.stall > max(maxStreamStall-checkWindow, 0))
+	// Without a ready gateway, a new stream would turn refusals into a balancer's errors, whose effect is unknown.
+	if progress.stall > maxStreamStall && s.gateway.checks.expectsReadyGateway(now, checkWindow) && current.stalledAt.CompareAndSwap(nil, &now) {
+		sendSignal(s.wakeup)
+	}
+	for _, stream := range streams {
+		if stalledAt := stream.stalledAt.Load(); stream == current && stalledAt != nil && now.Sub(*stalledAt) > maxRetirementDelay ||
+			stream != current && s.shouldCancelRetired(stream.getProgress(now), progress) {
+			stream.cancel() // Its orders are retried.
+		}
+	}
+}
+
+// shouldCancelRetired keeps a stream whose orders may only be waiting for a shard, and may yet be refused.
+func (s *orderSender) shouldCancelRetired(retired, current streamProgress) bool {
+	isSilent := retired.silence > maxStreamSilence || retired.silence > maxStreamStall && current.hasAnswered
+	return !retired.hasPendingOrders && retired.stall > maxStreamStall || isSilent && !s.client.config.DisableRetries
 }

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/serving/balancer"
 )
 
@@ -52,15 +53,28 @@ func (retryingConnection) NewStream(context.Context, *grpc.StreamDesc, string, .
 	return nil, errors.ErrUnsupported
 }
 
+// A request of minLargeRequestBytes leaves only one silent gateway. On a slow link it delays the health checks itself,
+// which the client cannot observe, and would never arrive. Keepalive still ends a dead connection.
+const minLargeRequestBytes = 16 << 10
+
 type unaryCall struct {
 	method      string
 	request     proto.Message
 	response    resettable
 	sendCount   int
 	isAmbiguous bool // A send was neither refused nor answered, and so may take effect.
+	requestSize int
+	// hasLeftGateway is set once the call has been cancelled on a gateway that seemed silent.
+	hasLeftGateway bool
 }
 
 func (c *Client) runCall(ctx context.Context, call *unaryCall) error {
+	if request, hasSize := call.request.(interface{ SizeVT() int }); hasSize {
+		call.requestSize = request.SizeVT()
+	}
+	if call.requestSize > jorvikv1.MaxMessageSize { // A gateway's refusal would look like overload, and be retried.
+		return status.Errorf(codes.ResourceExhausted, "the request has %d bytes; the maximum is %d", call.requestSize, jorvikv1.MaxMessageSize)
+	}
 	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
 	defer cancel()
 	defer context.AfterFunc(c.lifetime, cancel)()
@@ -94,7 +108,11 @@ func (c *Client) runCall(ctx context.Context, call *unaryCall) error {
 func (g *gateway) sendCall(ctx context.Context, call *unaryCall) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer context.AfterFunc(g.getSession(), cancel)()
+	session := g.getSession()
+	if call.hasLeftGateway && call.requestSize >= minLargeRequestBytes {
+		session = g.lifetime
+	}
+	defer context.AfterFunc(session, cancel)()
 	g.meter.RequestCount.Add(1)
 	defer g.meter.RequestCount.Add(-1)
 
@@ -107,7 +125,7 @@ func (g *gateway) sendCall(ctx context.Context, call *unaryCall) error {
 		g.meter.RecordCall(time.Since(sentAt), g.client.gateways.GetLateLimit())
 		return nil
 	}
-	err = g.convertError(err)
+	err, call.hasLeftGateway = g.convertError(err), call.hasLeftGateway || session.Err() != nil
 	// gRPC sets the peer only if it opened a stream for the request.
 	if remote.Addr != nil {
 		call.sendCount++

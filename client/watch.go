@@ -27,17 +27,17 @@ const maxFeedSilence = 25 * time.Second
 // order may come again, but never in an earlier state.
 //
 // It continues on another gateway after a failure, also within a long catch-up. Store ResumeToken beside the cursor
-// to do that in a later call too. It ends with an error once no gateway has responded for
-// Config.Timeout, and with codes.OutOfRange if a restore has invalidated the cursor or replaced the cluster.
+// to do that in a later call too. It waits while a shard is unavailable. It ends with an error once no ready gateway
+// has accepted it for Config.Timeout, and with codes.OutOfRange if a restore has invalidated the cursor or replaced the cluster.
 // A cursor without its cluster's tag, such as a commit timestamp, needs request.ClusterId.
 func (c *Client) WatchOrders(ctx context.Context, request *jorvikv1.WatchOrdersRequest) iter.Seq2[*jorvikv1.WatchOrdersResponse, error] {
 	return func(yield func(*jorvikv1.WatchOrdersResponse, error) bool) {
 		resumed := proto.CloneOf(request)
 		resumed.ClusterId = getCursorClusterID(request.ClusterId)
-		open := func(ctx context.Context, g *gateway) (func() (*jorvikv1.WatchOrdersResponse, error), error) {
+		open := func(ctx context.Context, g *gateway) (grpc.ClientStream, func() (*jorvikv1.WatchOrdersResponse, error), error) {
 			ctx, cancel := context.WithCancel(ctx)
 			stream, err := jorvikv1.NewOrderServiceClient(g.connection).WatchOrders(ctx, resumed)
-			return func() (*jorvikv1.WatchOrdersResponse, error) { return receiveInTime(stream, cancel) }, err
+			return stream, func() (*jorvikv1.WatchOrdersResponse, error) { return receiveInTime(stream, cancel) }, err
 		}
 		if err := runWatch(ctx, c, open, func(response *jorvikv1.WatchOrdersResponse) bool {
 			resumed.AfterTs, resumed.ResumeToken = response.ResolvedTs, response.ResumeToken
@@ -53,10 +53,10 @@ func (c *Client) WatchOrders(ctx context.Context, request *jorvikv1.WatchOrdersR
 // fails like WatchOrders, and repeats the items when it continues on another gateway.
 func (c *Client) WatchItems(ctx context.Context, itemIDs []string) iter.Seq2[*jorvikv1.WatchItemsResponse, error] {
 	return func(yield func(*jorvikv1.WatchItemsResponse, error) bool) {
-		open := func(ctx context.Context, g *gateway) (func() (*jorvikv1.WatchItemsResponse, error), error) {
+		open := func(ctx context.Context, g *gateway) (grpc.ClientStream, func() (*jorvikv1.WatchItemsResponse, error), error) {
 			ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(ctx, jorvikv1.HeartbeatHeader, "1"))
 			stream, err := jorvikv1.NewCatalogServiceClient(g.connection).WatchItems(ctx, &jorvikv1.WatchItemsRequest{ItemIds: itemIDs})
-			return func() (*jorvikv1.WatchItemsResponse, error) {
+			return stream, func() (*jorvikv1.WatchItemsResponse, error) {
 				for {
 					if response, err := receiveInTime(stream, cancel); err != nil || !response.IsHeartbeat() {
 						return response, err
@@ -77,7 +77,7 @@ func receiveInTime[Response any](stream grpc.ServerStreamingClient[Response], ca
 }
 
 // watchOpener starts a stream of responses on one gateway.
-type watchOpener[Response any] func(context.Context, *gateway) (receive func() (*Response, error), err error)
+type watchOpener[Response any] func(context.Context, *gateway) (stream grpc.ClientStream, receive func() (*Response, error), err error)
 
 // runWatch opens a new stream after each failure. It returns nil once consume has returned false.
 func runWatch[Response any](ctx context.Context, c *Client, open watchOpener[Response], consume func(*Response) bool) error {
@@ -89,11 +89,11 @@ func runWatch[Response any](ctx context.Context, c *Client, open watchOpener[Res
 	var deadline time.Time
 	for failureCount := 0; ; {
 		gateway = c.selectGateway(time.Now(), balancer.KindStream, gateway)
-		err := receiveResponses(ctx, gateway, open, func(response *Response) bool {
+		isAccepted, err := receiveResponses(ctx, gateway, open, func(response *Response) bool {
 			failureCount = 0
 			return consume(response)
 		})
-		if failureCount == 0 { // A healthy stream may have been silent for long.
+		if failureCount == 0 || isAccepted {
 			deadline = time.Now().Add(c.config.Timeout)
 		}
 		if err == nil || ctx.Err() == nil && c.lifetime.Err() == nil && (!c.canRetry(status.Code(err), 1) || time.Now().After(deadline)) {
@@ -129,13 +129,17 @@ func (c *Client) cancelAfterOutage(ctx context.Context, cancel context.CancelCau
 	}
 }
 
-func receiveResponses[Response any](ctx context.Context, g *gateway, open watchOpener[Response], consume func(*Response) bool) error {
+// receiveResponses returns the error that ends one stream. isAccepted means that its gateway has sent a header.
+func receiveResponses[Response any](ctx context.Context, g *gateway, open watchOpener[Response], consume func(*Response) bool) (isAccepted bool, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(g.getSession(), cancel)()
 	g.watchCount.Add(1)
 	defer g.watchCount.Add(-1)
-	receive, err := open(ctx, g)
+	stream, receive, err := open(ctx, g)
+	if err != nil {
+		return false, g.convertError(err)
+	}
 	for err == nil {
 		var response *Response
 		startTime := time.Now()
@@ -147,12 +151,13 @@ func receiveResponses[Response any](ctx context.Context, g *gateway, open watchO
 			g.hasResponded.Store(true)
 		}
 		if !consume(response) {
-			return nil
+			return true, nil
 		}
 		err = status.FromContextError(cmp.Or(ctx.Err(), g.client.lifetime.Err())).Err()
 	}
+	header, _ := stream.Header() // It does not wait, because the stream has ended or has had a response.
 	if errors.Is(err, io.EOF) {
-		return status.Errorf(codes.Unavailable, "the gateway at %s ended the stream", g.address)
+		return header != nil, status.Errorf(codes.Unavailable, "the gateway at %s ended the stream", g.address)
 	}
-	return g.convertError(err)
+	return header != nil, g.convertError(err)
 }

@@ -13,7 +13,7 @@ import { iteratePages, type Page, type PageRequest } from "./pages.js";
 import { PendingRequests } from "./pending.js";
 import { convertOutcome, type OrderOutcome, type OrderResult } from "./result.js";
 import { createCancelCoalescer, createCaptureCoalescer, settleOrders, type SettlementResult } from "./settlements.js";
-import { createReadCoalescer, isSharable } from "./shared-reads.js";
+import { createItemCoalescer, createReadCoalescer, isSharable } from "./shared-reads.js";
 import { type Effect, UnaryCaller } from "./unary.js";
 import { watchStream } from "./watch.js";
 
@@ -43,6 +43,7 @@ export class JorvikClient {
   readonly #captures: Coalescer<string, api.Order>;
   readonly #cancellations: Coalescer<string, api.CancelOrderResponse>;
   readonly #reads: Coalescer<api.ReadSnapshotRequest, api.ReadSnapshotResponse>;
+  readonly #itemReads: Coalescer<string, api.Item>;
   readonly #maintenance: NodeJS.Timeout;
 
   /** It connects at the first call, so it succeeds even if no gateway is running. */
@@ -55,6 +56,7 @@ export class JorvikClient {
     this.#captures = createCaptureCoalescer(this.#caller);
     this.#cancellations = createCancelCoalescer(this.#caller);
     this.#reads = createReadCoalescer(this.#caller);
+    this.#itemReads = createItemCoalescer(this.#caller);
     this.#maintenance = setInterval(
       () => {
         const now = performance.now();
@@ -159,7 +161,13 @@ export class JorvikClient {
 
   /** Returns a timestamp whose snapshot includes every acknowledged commit, for use as `snapshotTs` or as a cursor. */
   async getSnapshotTimestamp(options?: CallOptions): Promise<bigint> {
-    return (await this.readSnapshot({}, options)).snapshotTs;
+    try {
+      return (await this.readSnapshot({}, options)).snapshotTs;
+    } catch (error) {
+      if (!(error instanceof JorvikError) || error.code !== Code.PERMISSION_DENIED) throw error;
+      // The role stock gets one only with items, which needs their shard.
+      return (await this.#invoke("read", catalogMethods.listItems, { pageSize: 1 }, options)).snapshotTs;
+    }
   }
 
   /** Reads one committed order. An absent one gives NOT_FOUND. */
@@ -177,9 +185,7 @@ export class JorvikClient {
     const { itemId, snapshotTs, maxStalenessMs } = parseInput(api.GetItemRequestSchema, request);
     if (snapshotTs !== 0n || maxStalenessMs !== 0)
       return this.#invoke("read", catalogMethods.getItem, request, options);
-    const [item] = (await this.readSnapshot({ itemIds: [itemId] }, options)).items;
-    if (item === undefined) throw new JorvikError(Code.NOT_FOUND, `item_id ${JSON.stringify(itemId)} does not exist`);
-    return item;
+    return this.#caller.runCall("read", options?.signal, (call) => this.#itemReads.sendRequest(call, itemId));
   }
 
   /** Like `getItem`, for up to 10,000 items. It omits those that do not exist. */

@@ -28,6 +28,7 @@ import { clusterIdHeader, createMismatchFailure, isClusterRefusal, unknownCluste
 import { type Address, type Config, formatAddress } from "./config.js";
 import { Code, Failure } from "./errors.js";
 import { GatewayShare } from "./gateway-share.js";
+import { ProgressCredentials } from "./reply-progress.js";
 
 const channelOptions: ChannelOptions = {
   // gRPC would silently resend a call that ends with REFUSED_STREAM, which HAProxy also gives after forwarding it.
@@ -74,7 +75,9 @@ export class Gateway {
   readonly #config: Config;
   readonly #peers: GatewayPeers;
   readonly #client: Client;
+  readonly #credentials: ProgressCredentials;
   readonly #activeCalls = new Set<ClientUnaryCall>();
+  readonly #pinnedCalls = new WeakSet<ClientUnaryCall>();
   #connection: Promise<Failure | undefined> | undefined;
   #healthCheck: Promise<string | undefined> | undefined;
   /** The reason for which the last health check could not connect. */
@@ -85,7 +88,8 @@ export class Gateway {
     this.address = formatAddress(address);
     this.#config = config;
     this.#peers = peers;
-    this.#client = new Client(`ipv${isIP(address.host)}:${this.address}`, createCredentials(config, name.host), {
+    this.#credentials = new ProgressCredentials(createCredentials(config, name.host));
+    this.#client = new Client(`ipv${isIP(address.host)}:${this.address}`, this.#credentials, {
       ...channelOptions,
       "grpc.default_authority": formatAddress(name),
       // This is only the TLS server name indication. grpc-js would pass an IP address, which Node.js 26 refuses.
@@ -130,11 +134,12 @@ export class Gateway {
     return `gateway ${this.address}: ${this.#connectionError || "not connected to a cluster"}`;
   }
 
-  /** Sends a request once. `deadline` is in the time of `performance.now()`. */
+  /** Sends a request once. `deadline` is in the time of `performance.now()`. Silence does not cancel a pinned call. */
   sendCall<I extends DescMessage, O extends DescMessage>(
     method: DescMethodUnary<I, O>,
-    request: MessageShape<I>,
+    request: Uint8Array,
     deadline: number,
+    isPinned = false,
   ): { result: Promise<MessageShape<O> | Failure>; cancel: () => void } {
     let call: ClientUnaryCall;
     const sentAt = performance.now();
@@ -144,7 +149,7 @@ export class Gateway {
         getPath(method),
         wrapBytes,
         (bytes) => fromBinary(method.output, bytes),
-        toBinary(method.input, request),
+        request,
         this.#createMetadata(),
         { deadline: Date.now() + Math.ceil(deadline - performance.now()) },
         (error, response) => {
@@ -155,6 +160,7 @@ export class Gateway {
         },
       );
       this.#trackCall(call);
+      if (isPinned) this.#pinnedCalls.add(call);
     });
     return {
       result,
@@ -220,6 +226,7 @@ export class Gateway {
     if (this.isClosed) return Promise.resolve(undefined);
     return new Promise((resolve) => {
       let clusterId: string | undefined;
+      const hasProgress = this.#credentials.measureProgress();
       const call = this.#client.makeUnaryRequest(
         "/grpc.health.v1.Health/Check",
         wrapBytes,
@@ -230,7 +237,7 @@ export class Gateway {
         (error, isServing) => {
           this.#connectionError = error?.details ?? "";
           const isOwnCluster = clusterId !== undefined && clusterId === (this.#peers.clusterId ?? clusterId);
-          if (error?.code === Code.DEADLINE_EXCEEDED) this.#handleSilence();
+          if (error?.code === Code.DEADLINE_EXCEEDED) this.#handleSilence(hasProgress());
           else this.isAvailable = isServing === true && isOwnCluster;
           resolve(clusterId);
         },
@@ -244,8 +251,8 @@ export class Gateway {
     });
   }
 
-  #handleSilence(): void {
-    if (this.hasResponded) return;
+  #handleSilence(hasProgress: boolean): void {
+    if (this.hasResponded || hasProgress) return;
     this.isAvailable = false;
     // Without an alternative, resending would only add load to the same gateway.
     if (this.#peers.hasAlternative(this)) this.#cancelCalls();
@@ -258,7 +265,7 @@ export class Gateway {
   }
 
   #cancelCalls(): void {
-    for (const call of this.#activeCalls) call.cancel();
+    for (const call of this.#activeCalls) if (this.isClosed || !this.#pinnedCalls.has(call)) call.cancel();
   }
 
   #trackCall<ActiveCall extends ClientUnaryCall>(call: ActiveCall): ActiveCall {

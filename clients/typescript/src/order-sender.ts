@@ -1,10 +1,13 @@
 import { Code, Failure } from "./errors.js";
 import type { Gateway } from "./gateway.js";
+import { stallPauseMs } from "./gateway-share.js";
 import { OrderStream, type SentOrder } from "./order-stream.js";
 
 /** From this many outstanding requests on, the client gathers requests for `gatherTimeMs`. */
 export const minBatchedRequestCount = 16;
 export const gatherTimeMs = 1;
+/** Exceeds the 20 s within which a running gateway gives each order a result. */
+const maxSilenceMs = 21_000;
 
 /** Batches the orders of one gateway onto a stream, which it opens on demand. */
 export class OrderSender {
@@ -52,10 +55,14 @@ export class OrderSender {
   }
 
   maintainStreams(): void {
+    const now = performance.now();
     for (const stream of this.#streams) {
       stream.removeEndedOrders();
-      if (stream.isWritable || stream.hasOrders) continue;
-      // A paused gateway never ends a stream.
+      // Until a replacement answers, the orders may only be waiting for a shard, and may yet be refused.
+      const isReplaced = stream !== this.#stream && this.#stream?.hasAnswered === true;
+      const isSilent = stream.getSilenceMs(now) > (isReplaced ? stallPauseMs : maxSilenceMs);
+      if (!isSilent && (stream.isWritable || stream.hasOrders)) continue;
+      // A paused gateway never ends a stream. Its orders are retried.
       stream.cancel();
       this.#streams.delete(stream);
     }

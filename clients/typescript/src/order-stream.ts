@@ -39,6 +39,10 @@ export class OrderStream {
   readonly #call: ClientDuplexStream<Uint8Array, PlaceOrdersResponse>;
   readonly #orders = new SequenceQueue<SentOrder>();
   #hasResponded = false;
+  /** A result was one that another gateway would give too. */
+  hasAnswered = false;
+  /** The time of the last response, or of a later send without an order in flight. */
+  #silenceStartTime = 0;
   /** The time of the last answer if orders still wait, or else of the first send after it. */
   #stallStartTime: number | undefined;
 
@@ -65,6 +69,11 @@ export class OrderStream {
     return now - (this.#stallStartTime ?? now) > stallPauseMs;
   }
 
+  /** Returns for how long its orders have waited without any response. */
+  getSilenceMs(now: number): number {
+    return this.hasOrders ? now - this.#silenceStartTime : 0;
+  }
+
   sendOrders(orders: readonly SentOrder[]): void {
     for (let start = 0; start < orders.length; start += maxBatchOrderCount) {
       this.#sendBatch(orders.slice(start, start + maxBatchOrderCount));
@@ -79,6 +88,7 @@ export class OrderStream {
     if (bytes.length <= maxBatchBytes) {
       const now = performance.now();
       this.#stallStartTime ??= now;
+      if (!this.hasOrders) this.#silenceStartTime = now;
       this.gateway.share.recordOrderSend(now);
       this.gateway.requestCount += orders.length;
       for (const order of orders) {
@@ -119,6 +129,8 @@ export class OrderStream {
     const now = performance.now();
     let hasAnswer = false;
     for (const result of results) hasAnswer = this.#handleResult(result, now) || hasAnswer;
+    this.#silenceStartTime = now;
+    this.hasAnswered ||= hasAnswer;
     if (hasAnswer) this.#stallStartTime = this.hasOrders ? now : undefined;
   }
 

@@ -1,10 +1,12 @@
 import { clone, create, type DescMessage, type MessageShape } from "@bufbuild/protobuf";
 
 import { coalescedTimeoutMs, Coalescer } from "./coalescer.js";
-import { Failure } from "./errors.js";
+import { Code, Failure } from "./errors.js";
 import {
   AccountSchema,
+  CatalogService,
   CouponSchema,
+  type Item,
   ItemSchema,
   OrderSchema,
   OrderService,
@@ -14,6 +16,7 @@ import {
 import type { UnaryCaller } from "./unary.js";
 
 const { readSnapshot } = OrderService.method;
+const { batchGetItems, getItem } = CatalogService.method;
 
 /** Keeps a full shared message within the limit of 10,000 keys. */
 const maxSharedKeyCount = 16;
@@ -32,6 +35,22 @@ export function createReadCoalescer(caller: UnaryCaller): Coalescer<ReadSnapshot
   return new Coalescer(
     (call, request) => caller.sendWithRetries(call, readSnapshot, request),
     (requests) => readTogether(caller, requests),
+  );
+}
+
+/** Shares fresh reads of one item each. Its calls need only the role stock, unlike ReadSnapshot. */
+export function createItemCoalescer(caller: UnaryCaller): Coalescer<string, Item> {
+  return new Coalescer(
+    (call, itemId) => caller.sendWithRetries(call, getItem, create(getItem.input, { itemId })),
+    async (itemIds) => {
+      const request = create(batchGetItems.input, { itemIds: [...new Set(itemIds)] });
+      const response = await caller.sendOnce(batchGetItems, request, coalescedTimeoutMs);
+      if (response instanceof Failure) return response;
+      const selectItems = indexRows(ItemSchema, response.items, (item) => item.itemId);
+      return itemIds.map(
+        (id) => selectItems([id])[0] ?? new Failure(Code.NOT_FOUND, `item_id ${JSON.stringify(id)} does not exist`),
+      );
+    },
   );
 }
 

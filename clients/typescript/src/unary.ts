@@ -1,9 +1,17 @@
-import type { DescMessage, DescMethodUnary, MessageShape } from "@bufbuild/protobuf";
+import { type DescMessage, type DescMethodUnary, type MessageShape, toBinary } from "@bufbuild/protobuf";
 
 import { Code, Failure } from "./errors.js";
 import type { GatewaySet } from "./gateway-set.js";
 import type { Gateway } from "./gateway.js";
 import { Call, type PendingRequests } from "./pending.js";
+
+/** A gateway's refusal of a larger request would look like overload, and be retried. */
+const maxRequestBytes = 16 << 20;
+/**
+ * A request of this size leaves only one silent gateway. On a slow link it delays the health checks
+ * itself, which the client cannot observe, and would never arrive. Keepalive still ends a dead connection.
+ */
+const minLargeRequestBytes = 16 << 10;
 
 /** What a call can change. It decides which failures leave the effect of an earlier send unknown. */
 export type Effect = "read" | "write" | "capture";
@@ -47,11 +55,14 @@ export class UnaryCaller {
     method: DescMethodUnary<I, O>,
     request: MessageShape<I>,
   ): Promise<MessageShape<O> | Failure> {
+    const bytes = toBinary(method.input, request);
+    if (bytes.length > maxRequestBytes) return createSizeFailure(bytes);
     let previous: Gateway | undefined;
     while (call.interruption === undefined) {
       const gateway = await call.waitFor(this.gateways.connectGateway(previous));
+      const isPinned = call.isAmbiguous && bytes.length >= minLargeRequestBytes;
       if (!(gateway instanceof Failure)) previous = gateway;
-      const result = gateway instanceof Failure ? gateway : await sendToGateway(call, gateway, method, request);
+      const result = gateway instanceof Failure ? gateway : await sendToGateway(call, gateway, method, bytes, isPinned);
       if (!(result instanceof Failure) || !result.isRetryable) return result;
       // The gRPC deadline is that of the call, so this failure would hide the last informative one.
       const isLate = performance.now() >= call.deadline;
@@ -67,18 +78,25 @@ export class UnaryCaller {
   ): Promise<MessageShape<O> | Failure> {
     const deadline = performance.now() + timeoutMs;
     const gateway = await this.gateways.connectGateway(undefined);
-    return gateway instanceof Failure ? gateway : gateway.sendCall(method, request, deadline).result;
+    return gateway instanceof Failure
+      ? gateway
+      : gateway.sendCall(method, toBinary(method.input, request), deadline).result;
   }
+}
+
+function createSizeFailure({ length }: Uint8Array): Failure {
+  return new Failure(Code.RESOURCE_EXHAUSTED, `the request has ${length} bytes; the maximum is ${maxRequestBytes}`);
 }
 
 async function sendToGateway<I extends DescMessage, O extends DescMessage>(
   call: Call,
   gateway: Gateway,
   method: DescMethodUnary<I, O>,
-  request: MessageShape<I>,
+  request: Uint8Array,
+  isPinned: boolean,
 ): Promise<MessageShape<O> | Failure> {
   if (call.interruption !== undefined) return call.interruption;
-  const send = gateway.sendCall(method, request, call.deadline);
+  const send = gateway.sendCall(method, request, call.deadline, isPinned);
   const result = await call.waitFor(send.result);
   if (result instanceof Failure) {
     call.isAmbiguous ||= result.mayTakeEffect;

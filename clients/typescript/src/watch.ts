@@ -1,5 +1,5 @@
 import type { DescMessage, DescMethodServerStreaming, MessageShape } from "@bufbuild/protobuf";
-import type { StatusObject } from "@grpc/grpc-js";
+import type { Metadata, StatusObject } from "@grpc/grpc-js";
 
 import { Failure } from "./errors.js";
 import type { GatewaySet } from "./gateway-set.js";
@@ -11,7 +11,7 @@ const maxSilenceMs = 25_000;
 
 /**
  * Yields the responses of `method`, and sends `request`, which the consumer may update, again after each failure.
- * It throws once streams have failed without a response for the client's timeout.
+ * It throws once no ready gateway has accepted a stream for the client's timeout.
  */
 export async function* watchStream<I extends DescMessage, O extends DescMessage>(
   gateways: GatewaySet,
@@ -28,8 +28,10 @@ export async function* watchStream<I extends DescMessage, O extends DescMessage>
     while (call.interruption === undefined) {
       const gateway = await call.waitFor(gateways.connectGateway(previous, "stream"));
       if (!(gateway instanceof Failure)) previous = gateway;
-      const failure = gateway instanceof Failure ? gateway : yield* receiveResponses(call, gateway, method, request);
-      if (call.lastFailure === undefined) deadline = performance.now() + pending.timeoutMs;
+      const acceptance = { isAccepted: false };
+      const failure =
+        gateway instanceof Failure ? gateway : yield* receiveResponses(call, gateway, method, request, acceptance);
+      if (call.lastFailure === undefined || acceptance.isAccepted) deadline = performance.now() + pending.timeoutMs;
       if (!failure.isRetryable || performance.now() > deadline) throw failure.toError();
       await call.backOff(failure);
     }
@@ -45,8 +47,13 @@ async function* receiveResponses<I extends DescMessage, O extends DescMessage>(
   gateway: Gateway,
   method: DescMethodServerStreaming<I, O>,
   request: MessageShape<I>,
+  acceptance: { isAccepted: boolean },
 ): AsyncGenerator<MessageShape<O>, Failure, undefined> {
   const stream = gateway.openServerStream(method, request);
+  // The header of a load balancer's error page has another content type.
+  stream.on("metadata", (header: Metadata) => {
+    acceptance.isAccepted = String(header.get("content-type")[0]).startsWith("application/grpc");
+  });
   const status = new Promise<StatusObject>((resolve) => stream.on("status", resolve));
   const responses: AsyncIterator<MessageShape<O>, undefined> = stream[Symbol.asyncIterator]();
   gateway.watchCount++;

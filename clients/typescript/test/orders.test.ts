@@ -166,6 +166,18 @@ test("a stream without answers is replaced while its address passes health check
   assert.equal((await client.placeOrder(createOrder())).status, "committed");
 });
 
+test("the orders of a silent stream are resent once its replacement answers", async (t) => {
+  const gateway = await MockGateway.start(t);
+  const client = createClient(t, [gateway.address]);
+  let firstStream: unknown;
+  gateway.handleOrder = (_, stream) => (stream === (firstStream ??= stream) ? "ignore" : Code.OK);
+  const results = [client.placeOrder(createOrder())];
+  const timer = setInterval(() => results.push(client.placeOrder(createOrder(`later-${results.length}`))), 200);
+  await results[0];
+  clearInterval(timer);
+  for (const result of results) assert.equal((await result).status, "committed");
+});
+
 test("an order leaves a gateway that answers neither it nor health checks", async (t) => {
   const gateways = [await MockGateway.start(t), await MockGateway.start(t)];
   for (const gateway of gateways) {

@@ -120,3 +120,20 @@ test("a listing renews its snapshot while its consumer is slow", async (t) => {
   await waitUntil("the renewal has arrived", () => requestedSnapshots.includes(7n));
   await holds.return();
 });
+
+test("items and their snapshot are read without ReadSnapshot, which the role stock lacks", async (t) => {
+  const gateway = await MockGateway.start(t);
+  const client = createClient(t, [gateway.address]);
+  const { getItem, batchGetItems, listItems } = CatalogService.method;
+  gateway.serveMethod(methods.readSnapshot, () => Code.PERMISSION_DENIED);
+  gateway.serveMethod(getItem, ({ itemId }) => (itemId === "absent" ? Code.NOT_FOUND : { itemId }));
+  gateway.serveMethod(batchGetItems, ({ itemIds }) => ({
+    items: itemIds.filter((itemId) => itemId !== "absent").map((itemId) => ({ itemId })),
+  }));
+  gateway.serveMethod(listItems, () => ({ snapshotTs: 7n }));
+  const itemIds = [...createIds("item", 50), ...createIds("item", 50)];
+  const items = Promise.all(itemIds.map(async (itemId) => (await client.getItem({ itemId })).itemId));
+  await assert.rejects(client.getItem({ itemId: "absent" }), { code: Code.NOT_FOUND });
+  assert.deepEqual(await items, itemIds);
+  assert.equal(await client.getSnapshotTimestamp(), 7n);
+});

@@ -1,6 +1,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
+import { Metadata } from "@grpc/grpc-js";
+
 import { Code } from "../src/index.js";
 import { createClient } from "./support/cluster.js";
 import { MockGateway } from "./support/mock-gateway.js";
@@ -35,4 +37,17 @@ test("the feed throws once its streams have failed for timeoutMs", async (t) => 
   gateway.serveFeed((stream) => stream.emit("error", { code: Code.UNAVAILABLE }));
   const client = createClient(t, [gateway.address], { timeoutMs: 200 });
   await assert.rejects(client.watchOrders().next(), { code: Code.UNAVAILABLE });
+});
+
+test("the feed waits beyond timeoutMs while a gateway accepts its streams", async (t) => {
+  const gateway = await MockGateway.start(t);
+  let streamCount = 0;
+  gateway.serveFeed((stream) => {
+    stream.sendMetadata(new Metadata());
+    if (++streamCount > 3) stream.write({ resolvedTs: 7n });
+    else setTimeout(() => stream.emit("error", { code: Code.UNAVAILABLE }), 600);
+  });
+  const feed = createClient(t, [gateway.address], { timeoutMs: 500 }).watchOrders();
+  assert.equal((await feed.next()).value?.resolvedTs, 7n);
+  await feed.return();
 });
