@@ -255,3 +255,21 @@ func TestRestoreFallsBackFromADamagedBase(t *testing.T) {
 	disk.Overwrite(path, []byte{^disk.ReadFile(path)[9]}, 9)
 	require.NoError(t, sale.restoreAndCheck(t, 1, time.Time{}))
 }
+
+func TestLagIgnoresTheClockOfTheMetadataLeader(t *testing.T) {
+	t.Parallel()
+	runWithBackup(t, time.Minute, func(*scenario) {}, func(f *injector, sale *backedUpSale) {
+		leader := f.findMetadataLeader().server
+		f.oracleMonitor.jumpedHosts[leader.Address()] = true
+		leader.JumpClock(time.Hour)
+		f.RunFor(10 * time.Second)
+		require.Less(t, f.getBackupStatus().LagMs, maxBackupLag.Milliseconds())
+		leader.JumpClock(-2 * time.Hour)
+		sale.destination.failureRate = 1
+		f.RunFor(40 * time.Second)
+		require.InDelta(t, 45_000, f.getBackupStatus().LagMs, 5000)
+		require.Equal(t, leader, f.findMetadataLeader().server)
+		leader.JumpClock(time.Hour)
+		sale.destination.failureRate = 0
+	})
+}

@@ -66,6 +66,8 @@ type startCall struct {
 	coordinator *coordinator
 	target      destination
 	finish      func(error)
+	// presentTS is from after the call, once it opens an archive.
+	presentTS keyspace.Timestamp
 }
 
 func (c *coordinator) startBackup(request *jorvikv1.StartContinuousBackupRequest, done statusCallback) {
@@ -78,7 +80,7 @@ func (c *coordinator) startBackup(request *jorvikv1.StartContinuousBackupRequest
 	within, finish := c.beginControl(func() {
 		done(nil, status.Errorf(codes.FailedPrecondition, "%s did not answer within %v", request.Url, controlTimeout))
 	})
-	s := &startCall{within, c, destination{URL: request.Url, Recipient: request.Recipient}, func(err error) {
+	s := &startCall{scope: within, coordinator: c, target: destination{URL: request.Url, Recipient: request.Recipient}, finish: func(err error) {
 		if finish(); err != nil {
 			done(nil, status.Error(codes.FailedPrecondition, getErrorMessage(err)))
 			return
@@ -88,7 +90,7 @@ func (c *coordinator) startBackup(request *jorvikv1.StartContinuousBackupRequest
 	if isWriting {
 		s.verifyRunningBackup()
 	} else {
-		s.openArchive()
+		getTimestamp(s.coordinator.service, s.scope, s.openArchive)
 	}
 }
 
@@ -113,7 +115,7 @@ func (s *startCall) verifyRunningBackup() {
 		case err != nil:
 			s.finish(fmt.Errorf("the running backup cannot write: %s", getErrorMessage(err)))
 		case r.isHalted():
-			s.openArchive()
+			getTimestamp(s.coordinator.service, s.scope, s.openArchive)
 		default:
 			s.finish(nil)
 		}
@@ -121,7 +123,11 @@ func (s *startCall) verifyRunningBackup() {
 }
 
 // openArchive accepts this cluster's earlier archive, or creates one. An accepted loss changes the cluster's ID, but not what its record knows.
-func (s *startCall) openArchive() {
+func (s *startCall) openArchive(presentTS keyspace.Timestamp, err error) {
+	if s.presentTS = presentTS; err != nil {
+		s.finish(err)
+		return
+	}
 	record, clusterID := &s.coordinator.record, s.coordinator.service.Metadata.GetClusterID().String()
 	var header archive.Header
 	s.useStore(func(ctx context.Context, store objectstore.Store) (err error) {
@@ -135,7 +141,7 @@ func (s *startCall) openArchive() {
 		case header.ID == "":
 			s.createArchive(clusterID)
 		case header.ClusterID == clusterID || isKnown:
-			getTimestamp(s.coordinator.service, s.scope, s.findEnd)
+			s.findEnd()
 		default:
 			s.finish(fmt.Errorf("%s: it holds the backup of cluster %s, and this is %s; name another URL", s.target.URL, header.ClusterID, clusterID))
 		}
@@ -160,17 +166,13 @@ func (s *startCall) createArchive(clusterID string) {
 }
 
 // findEnd starts the chain after everything in the archive, unless another history is still writing to it.
-func (s *startCall) findEnd(presentTS keyspace.Timestamp, err error) {
-	if err != nil {
-		s.finish(err)
-		return
-	}
+func (s *startCall) findEnd() {
 	var known lineage
 	if record := &s.coordinator.record; record.BackupID == s.target.BackupID {
 		known = record.Lineage
 		known.OpenClaims = slices.Clone(known.OpenClaims)
 	}
-	recentTS := keyspace.NewTimestamp(presentTS.Time().Add(-recentWriteAge))
+	recentTS := keyspace.NewTimestamp(s.presentTS.Time().Add(-recentWriteAge))
 	var last, end archive.Claim
 	s.useStore(func(ctx context.Context, store objectstore.Store) (err error) {
 		if last, err = archive.SettleClaims(ctx, store, known.LastClaim, known.OpenClaims); err == nil {
@@ -180,7 +182,7 @@ func (s *startCall) findEnd(presentTS keyspace.Timestamp, err error) {
 		return err
 	}, func() {
 		switch {
-		case end.UntilTS.Time().After(presentTS.Time().Add(controlTimeout)):
+		case end.UntilTS.Time().After(s.presentTS.Time().Add(controlTimeout)):
 			s.finish(fmt.Errorf("%s: it has changes until %s, which is ahead of this cluster's clock; name another URL",
 				s.target.URL, archive.FormatTime(end.UntilTS)))
 		case end == last || end.UntilTS == recentTS:
@@ -211,7 +213,7 @@ func (s *startCall) startChain(end archive.Claim) {
 	}
 	c.record.addKnownArchive(knownArchive{ID: s.target.BackupID})
 	c.record = record{
-		destination: s.target, IsRunning: true, StartedAt: c.service.Runtime.WallTime(),
+		destination: s.target, IsRunning: true, StartedAt: s.presentTS.Time(),
 		Lineage:       lineage{ClusterID: c.service.Metadata.GetClusterID(), LastClaim: end},
 		KnownArchives: c.record.KnownArchives, AnsweredRequestIDs: c.record.AnsweredRequestIDs,
 	}

@@ -66,13 +66,16 @@ type rounds struct {
 	// extendedAt is when the last window was finished, and checkFailureCount counts the failed rounds since.
 	extendedAt        time.Duration
 	checkFailureCount int
+	// presentTS is the oracle's last answer, or zero, and presentAt when it came.
+	presentTS keyspace.Timestamp
+	presentAt time.Duration
 	// isEndVerified is set once this leadership has found nothing of another history in the archive.
 	isEndVerified bool
 }
 
 func startRounds(c *coordinator) *rounds {
 	r := &rounds{scope: c.derive(), coordinator: c, service: c.service, record: &c.record}
-	r.work = r.derive()
+	r.work, r.extendedAt = r.derive(), r.service.Runtime.Now()
 	switch known := &r.record.Lineage; {
 	case r.isHalted():
 	case known.ClusterID != r.service.Metadata.GetClusterID():
@@ -81,6 +84,7 @@ func startRounds(c *coordinator) *rounds {
 		r.startWork()
 	}
 	r.holdHistory()
+	r.updateLag()
 	return r
 }
 
@@ -100,7 +104,6 @@ func (r *rounds) startWork() {
 // holdHistory keeps the safe point below what the backup has yet to write.
 func (r *rounds) holdHistory() {
 	r.after(holdInterval, r.holdHistory)
-	lagGauge.Set(r.coordinator.getLag().Seconds())
 	switch chain := &r.record.Chain; {
 	case chain.StartTS == 0:
 	case r.isStalled(&r.round) || chain.PendingBaseTS != 0 && r.isStalled(&r.base):

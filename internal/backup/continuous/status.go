@@ -25,7 +25,7 @@ func (c *coordinator) getStatus() *jorvikv1.ContinuousBackup {
 	backup := &jorvikv1.ContinuousBackup{Url: record.URL, Recipient: record.Recipient, IsRunning: record.IsRunning, Error: record.StopFailure}
 	setRecoverableTimes(backup, record.RecoverableFromTS, record.RecoverableUntilTS)
 	if r := c.rounds; r != nil {
-		backup.LagMs, backup.Error = c.getLag().Milliseconds(), r.getError()
+		backup.LagMs, backup.Error = r.getLag().Milliseconds(), r.getError()
 		backup.IsWritingBase = !r.isHalted() && (record.Chain.BaseTS == 0 || record.Chain.PendingBaseTS != 0)
 		if r.round.headerFailureCount >= maxHeaderFailureCount && !r.isHalted() {
 			setRecoverableTimes(backup, 0, 0)
@@ -42,12 +42,28 @@ func setRecoverableTimes(backup *jorvikv1.ContinuousBackup, fromTS, untilTS keys
 	}
 }
 
-func (c *coordinator) getLag() time.Duration {
-	since := c.record.StartedAt
-	if c.record.RecoverableUntilTS != 0 {
-		since = c.record.RecoverableUntilTS.Time()
+// getLag uses the oracle's dates, which follow the majority of the clocks. Those stand still while they are ahead
+// of the clocks, so the time without a new window counts too.
+func (r *rounds) getLag() time.Duration {
+	now, since := r.service.Runtime.Now(), r.record.StartedAt
+	if r.record.RecoverableUntilTS != 0 {
+		since = r.record.RecoverableUntilTS.Time()
 	}
-	return max(c.service.Runtime.WallTime().Sub(since), 0)
+	present := r.service.Runtime.WallTime()
+	if r.presentTS != 0 {
+		present = r.presentTS.Time().Add(now - r.presentAt)
+	}
+	return max(present.Sub(since), now-r.extendedAt)
+}
+
+func (r *rounds) updateLag() {
+	getTimestamp(r.service, r.scope, func(presentTS keyspace.Timestamp, err error) {
+		if err == nil {
+			r.presentTS, r.presentAt = presentTS, r.service.Runtime.Now()
+		}
+		lagGauge.Set(r.getLag().Seconds())
+		r.after(holdInterval, r.updateLag)
+	})
 }
 
 // findRemainingBase returns the first of bases among the recoverable times, or zero.
