@@ -74,7 +74,7 @@ const (
 	// OpAbort does. It is for a rejection that the votes have decided, so no caller waits for it (S35).
 	OpReject
 	// OpSeal logs that every attempt up to StartTS has settled in the shard, and returns the end of its
-	// range. OpCloseOldAttempts must have succeeded first.
+	// range. OpCloseOldAttempts must have succeeded first. It gives StatusMismatch if the shard lacks the seal of the uint64 in Value.
 	OpSeal
 	// OpRestoreList is an OpRestore for each row of the RestoreList in Value. The reply's Value has the
 	// index of each row that needs an OpRestore of its own, as a uvarint. Key is that of the first row.

@@ -37,6 +37,42 @@ var backupRules = []weakenedRule{
 	{"a window has the child of an unlisted split", "test/sim/TestBackupHasTheChildOfAnUnlistedSplit", []edit{
 		{"backup/continuous/window_job.go", "j.addRange(keyspace.Range{Start: result.Keys.End, End: keys.End})", ""},
 	}},
+	{"old disks write nothing", "test/sim/TestOldDisksWriteNothingToTheBackup", []edit{
+		{"backup/continuous/check_task.go", "err == nil && c.LastClaim != nil {", "false {"},
+	}},
+	{"only one history acquires a claim", "test/sim/TestCopiesLeaveOneHistoryInTheBackup", []edit{
+		{"backup/archive/claim.go", "listed.Position == c.Position && listed.getName() != c.getName()", "false"},
+	}},
+	{"a shard without its last seal halts the backup", "test/sim/TestShardThatHasLostBackedUpChangesHaltsTheBackup", []edit{
+		{"kv/mvcc/changes.go", "return e.sealTS >= sealTS", "return true"},
+	}},
+	{"an accepted loss halts the backup", "test/sim/TestAcceptedLossHaltsTheBackupUntilItIsStarted", []edit{
+		{"backup/continuous/rounds.go", "case known.ClusterID != r.service.Metadata.GetClusterID():", "case known.ClusterID == 0:"},
+	}},
+	{"each attempt writes the same header", "test/sim/TestLateHeaderWriteChangesNoBackup", []edit{
+		{"backup/continuous/control.go", "return known.PendingURL == s.target.URL", "return false"},
+	}},
+	{"a stop keeps its failure", "test/sim/TestRepeatedStopReportsTheMissingChanges", []edit{
+		{"backup/continuous/control.go", "backup.Error = failure", "backup.Error = failure[:0]"},
+	}},
+	{"a repeated start reads the destination", "test/sim/TestStartAndStatusNoticeAnEmptiedDestination", []edit{
+		{"backup/continuous/control.go", "		s.verifyRunningBackup()", "		s.finish(nil)"},
+	}},
+	{"the latest time skips a chain without a base", "test/sim/TestLatestTimeSkipsAChainWithoutABase", []edit{
+		{"backup/continuous/window_job.go", "r.record.Chain.BaseTS == 0", "false"},
+	}},
+	{"a base resumes from its saved progress", "test/sim/TestBaseFinishesThroughChangesOfTheMetadataLeader", []edit{
+		{"backup/continuous/window_progress.go", "if len(serials) == 0 {", "if j.health.saved.Serials = nil; true {"},
+	}},
+	{"an outage counts through changes of the leader", "test/sim/TestLongestOutageCountsThroughChangesOfTheLeaderButNotThroughAStop", []edit{
+		{"backup/continuous/job_health.go", "savedAt: now - saved.Stall, progressAt: now - saved.Stall", "savedAt: now, progressAt: now"},
+	}},
+	{"a restore avoids a damaged base", "test/sim/TestRestoreFallsBackFromADamagedBase", []edit{
+		{"backup/continuous/restore_job.go", "j.fallbacks = plan.Fallbacks", ""},
+	}},
+	{"a window ends with its millisecond", "test/sim/TestCopiesLeaveOneHistoryInTheBackup", []edit{
+		{"backup/continuous/rounds.go", "untilTS = max(untilTS, lastTS)", ""},
+	}},
 	{"seals postpone no idle checkpoint", "test/sim/TestIdleShardsCheckpointDuringABackup", []edit{
 		{"kv/shard/changes.go", "counter.CountPeriodicEntry()", "_ = counter"},
 	}},

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -183,4 +184,27 @@ func TestOldDisksWriteNothingToTheBackup(t *testing.T) {
 	})
 	require.Equal(t, sale.startedAt, sale.backup.RecoverableFrom.AsTime())
 	require.NoError(t, sale.restoreAndCheck(t, 1, time.Time{}))
+}
+
+// The only server has lost the end of its log, and a checkpoint has kept the metadata group's record of the backup.
+func TestShardThatHasLostBackedUpChangesHaltsTheBackup(t *testing.T) {
+	t.Parallel()
+	runWithBackup(t, 20*time.Second, func(settings *scenario) { settings.serverCount = 1 }, func(f *injector, sale *backedUpSale) {
+		f.waitForBackup(f.getWallTime())
+		f.RunFor(2500 * time.Millisecond)
+		copied := f.copyCluster(1) // The next seal follows before the metadata group records the shards' commits again.
+		f.waitForBackup(f.getBackupStatus().RecoverableUntil.AsTime().Add(time.Millisecond))
+		f.RunFor(250 * time.Millisecond)
+		f.killServers()
+		stores := f.servers[0].Disk().ListFiles(dataDirectory + "/store/stores")
+		index := slices.IndexFunc(stores, func(name string) bool { return strings.HasPrefix(path.Base(path.Dir(name)), fmt.Sprint(keyspace.MetaShardID, "-")) })
+		copied.servers[0].Disk().CopyFrom(path.Dir(stores[index]), f.servers[0].Disk(), path.Dir(stores[index]))
+		files := sale.destination.listNames(t, "changes")
+		copied.start()
+		f.RunFor(10 * time.Second)
+		require.Contains(t, copied.getBackupStatus().Error, "has since lost a part of its log")
+		copied.stop()
+		require.Equal(t, files, sale.destination.listNames(t, "changes"))
+		f.startAll()
+	})
 }

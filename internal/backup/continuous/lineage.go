@@ -16,6 +16,8 @@ type lineage struct {
 	LastClaim archive.Claim
 	// OpenClaims have yet to be acquired. They end with LastClaim.
 	OpenClaims []archive.Claim `json:",omitzero"`
+	// SealedTS is a seal that every shard has acknowledged, or zero. A shard without it has lost changes that the archive has.
+	SealedTS keyspace.Timestamp `json:",omitzero"`
 	// HaltCause says why the backup writes nothing until it is started again, or is empty.
 	HaltCause string `json:",omitzero"`
 }
@@ -24,14 +26,14 @@ type lineage struct {
 func (r *record) upgradeLineage(clusterID meta.ClusterID) {
 	if r.IsRunning && r.Lineage.ClusterID == 0 {
 		endTS := cmp.Or(r.Chain.EndTS, max(r.RecoverableUntilTS, keyspace.NewTimestamp(r.StartedAt)))
-		r.Lineage = lineage{ClusterID: cmp.Or(r.Chain.ClusterID, clusterID), LastClaim: archive.Claim{UntilTS: endTS}}
+		r.Lineage = lineage{ClusterID: cmp.Or(r.Chain.ClusterID, clusterID), LastClaim: archive.Claim{UntilTS: endTS}, SealedTS: r.RecoverableUntilTS}
 	}
 }
 
 // claimWindow calls done with the claims that must be acquired before the manifest of window, which every shard has sealed.
 func (r *rounds) claimWindow(window archive.Window, done func([]archive.Claim)) {
 	known := &r.record.Lineage
-	if known.LastClaim.UntilTS < window.UntilTS {
+	if known.SealedTS = max(known.SealedTS, window.UntilTS); known.LastClaim.UntilTS < window.UntilTS {
 		known.LastClaim = known.LastClaim.GetSuccessor(window, r.service.Runtime.Uint64())
 		known.OpenClaims = append(known.OpenClaims, known.LastClaim)
 	}

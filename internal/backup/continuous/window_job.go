@@ -2,6 +2,7 @@ package continuous
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/jorvik-market/jorvik/internal/backup/archive"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
+	"github.com/jorvik-market/jorvik/internal/kv/txn"
 )
 
 // windowJob writes one window of all tables. It retries each step until the chain is given up.
@@ -75,12 +77,16 @@ func (j *windowJob) startRange(keys keyspace.Range, failureCount int) {
 		j.addRange(keyspace.Range{Start: shard.Range.End, End: keys.End})
 		keys.End = min(keys.End, shard.Range.End)
 		j.waits[keys.Start] = fmt.Sprintf("shard %d to have a leader, and to settle its transactions", shard.ID)
-		j.rounds.service.Coordinator.Seal(keys, j.manifest.UntilTS, j.bindError(func(err error) {
-			if err != nil {
+		sealedTS := j.rounds.record.Lineage.SealedTS
+		j.rounds.service.Coordinator.Seal(keys, sealedTS, j.manifest.UntilTS, j.bindError(func(err error) {
+			switch {
+			case errors.Is(err, txn.ErrSealLost):
+				j.rounds.halt(fmt.Sprintf("it has changes until %s, and shard %d has since lost a part of its log", archive.FormatTime(sealedTS), shard.ID))
+			case err != nil:
 				retry(fmt.Errorf("shard %d: %w", shard.ID, err))
-				return
+			default:
+				j.captureRange(keys, shard, listReplicas(layout, shard.Route), retry)
 			}
-			j.captureRange(keys, shard, listReplicas(layout, shard.Route), retry)
 		}))
 	})
 }

@@ -23,6 +23,9 @@ func (e *Evaluator) Seal(sealTS keyspace.Timestamp) {
 	}
 }
 
+// HasSeal reports whether the shard has been sealed at sealTS or later.
+func (e *Evaluator) HasSeal(sealTS keyspace.Timestamp) bool { return e.sealTS >= sealTS }
+
 // IsSealProposal reports whether a proposal holds one seal, and nothing else.
 func IsSealProposal(proposal []byte) bool {
 	const sealSize, maxProposalSize = 1 + 8, 32

@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/base/wire"
+	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/kv/mvcc"
 	"github.com/jorvik-market/jorvik/internal/replication/replica"
 )
@@ -53,4 +55,14 @@ func (m *machine) countSeal(proposal []byte) {
 	if counter, isCounter := m.group.(replica.PeriodicEntryCounter); isCounter {
 		counter.CountPeriodicEntry()
 	}
+}
+
+// handleSeal logs nothing if the shard has lost an earlier seal, so that each repeat finds the loss too.
+func (l *leader) handleSeal(r *request) {
+	if reader := wire.NewReader(r.Value); !l.evaluator.HasSeal(keyspace.Timestamp(reader.Uint64())) {
+		l.reply(r, &kv.Reply{Status: kv.StatusMismatch})
+		return
+	}
+	l.evaluator.Seal(r.StartTS)
+	l.replyWithRangeEnd(r)
 }

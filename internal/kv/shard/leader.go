@@ -200,8 +200,7 @@ func (l *leader) handleHashed(r *request, keyHash uint64) {
 		l.evaluator.SetExpiryCursor(r.StartTS)
 		l.replyWithRangeEnd(r)
 	case r.Op == kv.OpSeal:
-		l.evaluator.Seal(r.StartTS)
-		l.replyWithRangeEnd(r)
+		l.handleSeal(r)
 	case r.Op == kv.OpGetStatistics:
 		l.reply(r, &kv.Reply{Status: kv.StatusOK, Value: l.getStatistics().Encode()})
 	default:

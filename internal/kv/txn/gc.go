@@ -32,18 +32,24 @@ func (c *Coordinator) CollectGarbage(tables []keyspace.Table, safePoint keyspace
 // sendToRange advances by the ranges in the shards' replies, and not by the
 // directory, so a split cannot hide keys.
 func (w *worker) sendToRange(op kv.Op, timestamp keyspace.Timestamp, keys keyspace.Range, done func(error)) {
+	w.sendValueToRange(op, timestamp, nil, keys, done)
+}
+
+func (w *worker) sendValueToRange(op kv.Op, timestamp keyspace.Timestamp, value []byte, keys keyspace.Range, done func(error)) {
 	if keys.Start >= keys.End {
 		done(nil)
 		return
 	}
-	w.send(&call{op: op, key: keys.Start.Key(), timestamp: timestamp, done: func(result Result) {
+	w.send(&call{op: op, key: keys.Start.Key(), timestamp: timestamp, value: value, done: func(result Result) {
 		switch {
 		case result.Err != nil:
 			done(fmt.Errorf("range %v: %w", keys, result.Err))
+		case op == kv.OpSeal && result.Status == kv.StatusMismatch:
+			done(ErrSealLost)
 		case len(result.Value) != keyspace.PrefixSize:
 			done(fmt.Errorf("range %v: %w", keys, wire.ErrMalformed))
 		default:
-			w.sendToRange(op, timestamp, keyspace.Range{Start: keyspace.GetPosition(result.Value), End: keys.End}, done)
+			w.sendValueToRange(op, timestamp, value, keyspace.Range{Start: keyspace.GetPosition(result.Value), End: keys.End}, done)
 		}
 	}})
 }
