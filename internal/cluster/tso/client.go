@@ -78,6 +78,8 @@ type Client struct {
 	isSendScheduled                bool
 	// lastReplyAt is the time of the last reply, and answeredOpenedAt the latest openedAt of an answered request.
 	lastReplyAt, answeredOpenedAt time.Duration
+	// maxLag is that of the last reply.
+	maxLag time.Duration
 	// nextRetryAt is the earliest time at which a server searches and resends again.
 	nextRetryAt time.Duration
 	// isLeaderNew is set from a change of the leader until the next reply. A leader drops requests until it has started its oracle.
@@ -124,6 +126,13 @@ func (c *Client) GetTimestamps(count int, done func(first keyspace.Timestamp, er
 // done must not block.
 func (c *Client) GetBatchTimestamp(batchID keyspace.Timestamp, isRecovery bool, done func(batchTS keyspace.Timestamp, err error)) {
 	c.startCall(call{batch: batchQuery{id: batchID, isRecovery: isRecovery}, done: done})
+}
+
+// GetMaxLag returns how far the dates of the oracle's last reply may have trailed synchronized clocks.
+func (c *Client) GetMaxLag() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.maxLag
 }
 
 func (c *Client) startCall(started call) {
@@ -233,6 +242,7 @@ func (c *Client) handleReply(_ keyspace.Address, message []byte) {
 	}
 	c.inFlight = slices.Delete(c.inFlight, index, index+1)
 	c.requestInterval = decoded.requestInterval
+	c.maxLag = decoded.maxLag
 	c.scheduleSendLocked(now)
 	c.mutex.Unlock()
 

@@ -15,8 +15,9 @@ const (
 	clockPollInterval = 250 * time.Millisecond
 	// clockRetryInterval replaces it while requests wait for the first readings.
 	clockRetryInterval = 10 * time.Millisecond
-	// maxClockRoundTrip leaves room in keyspace.MaxClockLag for the truncation of a reading and of a timestamp.
-	maxClockRoundTrip = keyspace.MaxClockLag - 2*time.Millisecond
+	// truncationLag covers the truncation of a reading and of a timestamp.
+	truncationLag     = 2 * time.Millisecond
+	maxClockRoundTrip = keyspace.MaxClockLag - truncationLag
 )
 
 // majorityClock is the highest time that a majority of the metadata voters' wall clocks
@@ -26,12 +27,16 @@ type majorityClock struct {
 	// origin is the majority's wall time at monotonic time 0. Until isKnown it is that of an earlier leader, or zero.
 	origin  time.Time
 	isKnown bool
+	// maxLag bounds how far a timestamp from origin trails the clocks, if they are synchronized.
+	maxLag time.Duration
 }
 
 type clockReading struct {
 	// origin is a lower bound on the member's wall time at the leader's monotonic time 0.
 	origin time.Time
 	sentAt time.Duration
+	// uncertainty is the distance from origin to the upper bound.
+	uncertainty time.Duration
 }
 
 // observe takes a wall time that member read between the monotonic times sentAt and receivedAt.
@@ -42,9 +47,9 @@ func (c *majorityClock) observe(member keyspace.Address, wallTime time.Time, sen
 	case hasPrevious && sentAt < previous.sentAt:
 	case hasPrevious && previous.origin.After(earliest) && !previous.origin.After(latest):
 		// A delayed reply must not move back a reading that it confirms.
-		c.readings[member] = clockReading{previous.origin, sentAt}
+		c.readings[member] = clockReading{previous.origin, sentAt, latest.Sub(previous.origin)}
 	default:
-		c.readings[member] = clockReading{earliest, sentAt}
+		c.readings[member] = clockReading{earliest, sentAt, receivedAt - sentAt}
 	}
 }
 
@@ -60,15 +65,16 @@ func (c *majorityClock) inherit(origin time.Time) {
 // demotion. So one slow clock among the others stops no date.
 func (c *majorityClock) update(voters []keyspace.Replica) {
 	var origins []time.Time
+	var uncertainty time.Duration
 	for _, voter := range voters {
 		if reading, hasReading := c.readings[voter.Address]; hasReading {
-			origins = append(origins, reading.origin)
+			origins, uncertainty = append(origins, reading.origin), max(uncertainty, reading.uncertainty)
 		}
 	}
 	if medianIndex := len(voters) / 2; len(origins) > medianIndex {
 		origins = append(origins, slices.Repeat([]time.Time{c.origin}, 2*medianIndex+1-len(origins))...)
 		slices.SortFunc(origins, time.Time.Compare)
-		c.origin, c.isKnown = origins[medianIndex], true
+		c.origin, c.isKnown, c.maxLag = origins[medianIndex], true, uncertainty+truncationLag
 	}
 }
 

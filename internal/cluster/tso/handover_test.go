@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/network/transport"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
 
@@ -105,4 +106,31 @@ func TestLimitDatesTrailByTheOutageIfTwoRestartedClocksDisagree(t *testing.T) {
 		f.RunFor(time.Hour)
 		require.WithinDuration(t, f.GetTrueTime().Add(-outage), f.getTimestamp().Time(), maxBoundLead)
 	}
+}
+
+func TestReplyBoundsTheLagOfItsDate(t *testing.T) {
+	for _, maxDelay := range []time.Duration{time.Millisecond, 30 * time.Millisecond} {
+		f := newFixture(t, 1, simenv.NetworkConditions{MaxDelay: maxDelay})
+		for range 100 {
+			f.startTerm()
+			sentAt := f.GetTrueTime()
+			require.LessOrEqual(t, sentAt.Sub(f.getTimestamp().Time()), f.client.GetMaxLag())
+			require.LessOrEqual(t, f.client.GetMaxLag(), 2*maxDelay+truncationLag+time.Millisecond)
+			f.RunFor(50 * time.Millisecond)
+		}
+	}
+}
+
+// The same messages arrive if the leader's clock is fast by the delay, and only the requests are slow.
+// Taking the leader's time would then advance the dates on one wrong clock.
+func TestLimitDatesTrailByTheDelayOfClockReplies(t *testing.T) {
+	const delay = 400 * time.Millisecond
+	f := newFixture(t, 1, simenv.NetworkConditions{})
+	f.Intercept(func(message simenv.Message) bool {
+		if message.Channel == transport.ChannelClockReply {
+			f.After(delay, func() { f.Deliver(message) })
+		}
+		return message.Channel != transport.ChannelClockReply
+	})
+	f.requireOffset(-delay)
 }

@@ -30,6 +30,8 @@ type reply struct {
 	first keyspace.Timestamp
 	// requestInterval is the least time between the client's later requests.
 	requestInterval time.Duration
+	// maxLag bounds how far the date of first trails synchronized clocks.
+	maxLag time.Duration
 	// batchTimestamps answers request.batches.
 	batchTimestamps []keyspace.Timestamp
 }
@@ -74,8 +76,8 @@ func decodeRequest(message []byte) (request, error) {
 }
 
 func encodeReply(r reply) []byte {
-	message := wire.AppendUint64(wire.AppendUint64(make([]byte, 0, 24+8*len(r.batchTimestamps)), r.id), r.first)
-	message = wire.AppendUvarint(message, uint64(r.requestInterval))
+	message := wire.AppendUint64(wire.AppendUint64(make([]byte, 0, 32+8*len(r.batchTimestamps)), r.id), r.first)
+	message = wire.AppendUint64(wire.AppendUvarint(message, uint64(r.requestInterval)), uint64(r.maxLag))
 	for _, batchTS := range r.batchTimestamps {
 		message = wire.AppendUint64(message, batchTS)
 	}
@@ -86,6 +88,7 @@ func decodeReply(message []byte) (reply, error) {
 	reader := wire.NewReader(message)
 	r := reply{id: reader.Uint64(), first: keyspace.Timestamp(reader.Uint64())}
 	r.requestInterval = time.Duration(min(reader.Uvarint(), uint64(maxRequestInterval)))
+	r.maxLag = time.Duration(reader.Uint64())
 	for reader.Len() > 0 {
 		r.batchTimestamps = append(r.batchTimestamps, keyspace.Timestamp(reader.Uint64()))
 	}

@@ -254,7 +254,7 @@ func (o *Oracle) startRound() {
 func (o *Oracle) sendReplies(round []queuedRequest, batchTimestamps []keyspace.Timestamp) {
 	now := o.config.Runtime.Now()
 	for _, queued := range round {
-		answer := reply{id: queued.id, first: queued.first, batchTimestamps: batchTimestamps[:len(queued.batches)]}
+		answer := reply{id: queued.id, first: queued.first, maxLag: o.clock.maxLag, batchTimestamps: batchTimestamps[:len(queued.batches)]}
 		senders := &o.gatewayPacer
 		if queued.isFromServer {
 			senders = &o.serverPacer

@@ -88,9 +88,9 @@ func (r *Row) isBehindExclusiveChange(request *kv.Lock) bool {
 }
 
 // ObserveWallTime takes the leader's wall time from just before it requested pushTS. A clock that is
-// ahead of pushTS by more than keyspace.MaxClockLag is not synchronized, and must delay no order.
-func (f *Floors) ObserveWallTime(wallTime time.Time, pushTS keyspace.Timestamp) {
-	if f.wallTime = wallTime; wallTime.Sub(pushTS.Time()) > keyspace.MaxClockLag {
+// ahead of pushTS by more than maxLag, which the oracle reports, is not synchronized, and must delay no order.
+func (f *Floors) ObserveWallTime(wallTime time.Time, pushTS keyspace.Timestamp, maxLag time.Duration) {
+	if f.wallTime = wallTime; wallTime.Sub(pushTS.Time()) > maxLag {
 		f.wallTime = pushTS.Time()
 	}
 }

@@ -198,3 +198,5 @@ func BenchmarkShard(b *testing.B) {
 }
 
 func (s *directShard) HasLaggingFollower() bool { return false }
+
+func (*directShard) GetMaxLag() time.Duration { return 0 }

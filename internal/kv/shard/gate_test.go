@@ -100,7 +100,7 @@ func TestGateWaitsWhileTimestampsTrailTheClockAcrossALimit(t *testing.T) {
 				gate = kv.Gate{ClosesAt: limit}
 			}
 			h.setGate(10, gate)
-			h.isOracleSilent = true
+			h.isOracleSilent, h.maxOracleLag = true, lag+2*time.Millisecond
 			h.RunFor(limit.Sub(h.GetTrueTime()))
 			id := h.send(newDecrement(keyspace.NewTimestamp(limit.Add(-lag-199*time.Millisecond)), 1))
 			h.requireNoReply(id)
@@ -122,6 +122,19 @@ func TestGateIgnoresAClockThatIsFarAhead(t *testing.T) {
 		h.answerOracle(keyspace.NewTimestamp(now)+1, nil)
 		h.requireStatus(expected, id)
 		now = now.Add(time.Second)
+	}
+}
+
+func TestGateIgnoresAClockThatLeadsByMoreThanTheOracleCanLag(t *testing.T) {
+	for _, lead := range []time.Duration{50 * time.Millisecond, 1800 * time.Millisecond} {
+		h := newHarness(t, 100)
+		h.RunFor(time.Second)
+		now := h.GetTrueTime().Add(-lead)
+		h.setGate(10, kv.Gate{ClosesAt: now.Add(lead / 2)})
+		h.isOracleSilent, h.maxOracleLag = true, 10*time.Millisecond
+		id := h.send(newDecrement(keyspace.NewTimestamp(now), 1))
+		h.answerOracle(keyspace.NewTimestamp(now)+1, nil)
+		h.requireStatus(kv.StatusOK, id)
 	}
 }
 

@@ -56,6 +56,7 @@ type harness struct {
 
 	// While isOracleSilent, calls of the oracle collect in oracleCalls.
 	isOracleSilent bool
+	maxOracleLag   time.Duration
 	oracleCalls    []func(keyspace.Timestamp, error)
 
 	lastID      kv.RequestID
@@ -289,3 +290,5 @@ func newRollback(key []byte, startTS keyspace.Timestamp) kv.Command {
 func newStockRead(snapshotTS keyspace.Timestamp) kv.Command {
 	return newCommand(kv.OpRead, stockKey, snapshotTS)
 }
+
+func (h *harness) GetMaxLag() time.Duration { return h.maxOracleLag }

@@ -35,10 +35,11 @@ func (l *leader) startPush() {
 	batch, wallTime := l.unpushed, l.machine.service.config.Runtime.WallTime()
 	l.unpushed, l.isPushing = nil, true
 	l.machine.service.config.Oracle.GetTimestamps(1, func(pushTS keyspace.Timestamp, err error) {
+		maxLag := l.machine.service.config.Oracle.GetMaxLag()
 		l.post(func() {
 			if l.isPushing = false; err == nil {
 				l.evaluator.Floors.Push(pushTS)
-				l.evaluator.Floors.ObserveWallTime(wallTime, pushTS)
+				l.evaluator.Floors.ObserveWallTime(wallTime, pushTS, maxLag)
 			}
 			for i := range batch {
 				batch[i].IsPushed = err == nil

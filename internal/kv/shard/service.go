@@ -25,9 +25,11 @@ type Resolver interface {
 	RecoverAttempt(primary kv.Lock, done func(kv.Settlement, error))
 }
 
-// Oracle is the part of txn.Oracle that a leader uses.
+// Oracle is the part of tso.Client that a leader uses.
 type Oracle interface {
 	GetTimestamps(count int, done func(first keyspace.Timestamp, err error))
+	// GetMaxLag returns how far the date of the last timestamp may have trailed synchronized clocks.
+	GetMaxLag() time.Duration
 }
 
 // Config holds the dependencies of a Service.

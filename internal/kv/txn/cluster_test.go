@@ -94,6 +94,8 @@ func (c *cluster) GetTimestamps(count int, done func(keyspace.Timestamp, error))
 	c.After(c.oracleDelay+c.DrawDuration(0, time.Millisecond), func() { done(first, nil) })
 }
 
+func (*cluster) GetMaxLag() time.Duration { return 0 }
+
 func (c *cluster) GetBatchTimestamp(batchID keyspace.Timestamp, _ bool, done func(keyspace.Timestamp, error)) {
 	if _, isRecorded := c.batches[batchID]; !isRecorded { // An expired batch has the timestamp zero.
 		c.batches[batchID] = c.timestamp
