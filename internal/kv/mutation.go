@@ -52,6 +52,9 @@ type Mutation struct {
 	MayExhaust bool
 	// IsAwaited delays a classic transaction's result until this secondary's lock has settled (S34).
 	IsAwaited bool
+	// IsOptional lets a classic transaction commit without this secondary counter if that is absent, or lacks the
+	// units of a decrement. Only the coordinator uses it, so it is not encoded.
+	IsOptional bool
 	// ObeysGate makes an Add of 0 need an open Gate, as a decrement does.
 	ObeysGate bool
 	Delta     int64

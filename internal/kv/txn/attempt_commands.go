@@ -108,6 +108,9 @@ func (a *attempt) HandleReply(tag int, reply *kv.Reply) {
 	if a.hasUntimedWait() {
 		a.timeReply(op, tag>>opBits, reply)
 	}
+	if reply.Status != kv.StatusOK && op.HasMutation() && a.isSkipped(tag>>opBits, reply.Status) {
+		reply = &kv.Reply{Status: kv.StatusOK} // The key's commit then finds no lock, and changes nothing.
+	}
 	if reply.Status != kv.StatusOK && op.HasMutation() {
 		// Also a check that another failure has overtaken shows that failing transactions continue.
 		a.worker.scarceKeys.recordReply(&a.mutations, tag>>opBits, reply.Status, a.worker.now)

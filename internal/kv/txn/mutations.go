@@ -26,6 +26,7 @@ type keySummary struct {
 	bodyEnd               uint32
 	kind                  kv.MutationKind
 	mayExhaust, isAwaited bool
+	isOptional            bool
 	// hasHadTurn is set once the transaction has passed the queue of the key's shard.
 	hasHadTurn bool
 	// mayBeReserved is set while an attempt may have a reserving lock on the key (S34).
@@ -51,6 +52,7 @@ func (m *mutations) encode(arena []byte, requested []kv.Mutation) (extended []by
 		arena, primary = mutation.AppendBody(arena, primary), requested[0].Key
 		key.position, key.bodyEnd = keyspace.GetPosition(mutation.Key), uint32(len(arena)-start)
 		key.kind, key.mayExhaust, key.isAwaited = mutation.Kind, mutation.MayExhaust, mutation.IsAwaited
+		key.isOptional = mutation.IsOptional
 	}
 	m.bodies = arena[start:len(arena):len(arena)]
 	return arena
@@ -75,4 +77,9 @@ func (m *mutations) getKey(index int) []byte { return kv.EncodedMutation(m.getBo
 func (m *mutations) getMutation(index int) (mutation kv.Mutation) {
 	kv.EncodedMutation(m.getBody(index)).Decode(&mutation)
 	return mutation
+}
+
+// isSkipped reports whether status is a failure that the mutation's kv.Mutation.IsOptional allows.
+func (m *mutations) isSkipped(index int, status kv.Status) bool {
+	return m.keys[index].isOptional && (status == kv.StatusNotFound || status == kv.StatusOutOfBounds && m.getMutation(index).Delta < 0)
 }

@@ -86,7 +86,9 @@ func (s *shopperOrders) joinRecords(response *jorvikv1.ListOrdersResponse, recor
 	for _, order := range listed {
 		if needsRecord(order) {
 			row := records[0]
-			records = records[1:]
+			if records = records[1:]; row.Kind != kv.RowValue {
+				continue // An accepted loss has left the hold without its order, which the audit reports.
+			}
 			var err error
 			if order, err = schema.DecodeOrder(order.OrderId, row.Value, row.CommitTS); err != nil {
 				return nil, err

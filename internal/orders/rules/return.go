@@ -132,7 +132,7 @@ func (r Return) EncodeResult(result schema.ReturnResult) []byte {
 func (r Return) BuildMutations(stored kv.Row, changed *jorvikv1.Order) []kv.Mutation {
 	var a schema.Arena
 	replacement := buildRecordChange(stored, changed)
-	balance := newAddition(a.BuildKey(schema.TableShopper, changed.ShopperId), r.GetAmount())
+	balance := newReturn(a.BuildKey(schema.TableShopper, changed.ShopperId), r.GetAmount())
 	balance.Value = schema.AppendHold(nil, changed.ShopperId, changed.GetUnreleasedAmount(), replacement.Value)
 	mutations := []kv.Mutation{
 		replacement,

@@ -43,7 +43,7 @@ func appendFinalChange(
 	if !target.IsReleased() {
 		return append(mutations, kv.Mutation{Kind: kv.InsertDependent, Key: a.BuildHoldKey(order.ShopperId, order.OrderId), Value: hold})
 	}
-	balance := newAddition(a.BuildKey(schema.TableShopper, order.ShopperId), order.GetUnreleasedAmount())
+	balance := newReturn(a.BuildKey(schema.TableShopper, order.ShopperId), order.GetUnreleasedAmount())
 	balance.Value = hold
 	mutations = append(mutations, balance)
 	for _, line := range order.Lines {
@@ -59,6 +59,14 @@ func BuildLateCapture(order *jorvikv1.Order, held kv.Row) []kv.Mutation {
 	return append(mutations, newAddition(schema.SuspensionKey, -1))
 }
 
+// newReturn gives units or funds back. Every counter of a return is optional, because an accepted
+// loss may have taken the counter or the order's share of it, and the order must still be able to end.
+func newReturn(key []byte, delta int64) kv.Mutation {
+	addition := newAddition(key, delta)
+	addition.IsOptional = true
+	return addition
+}
+
 // appendLineReturn appends the mutations that return quantity units of line to stock and to the purchase allowance.
 func appendLineReturn(
 	mutations []kv.Mutation,
@@ -70,13 +78,13 @@ func appendLineReturn(
 	if quantity == 0 {
 		return mutations
 	}
-	mutations = append(mutations, newAddition(a.BuildKey(schema.TableStock, line.ItemId), quantity))
+	mutations = append(mutations, newReturn(a.BuildKey(schema.TableStock, line.ItemId), quantity))
 	if line.PerShopperLimit == 0 {
 		return mutations
 	}
 	// Unlike Add, it waits for the placement's lock if that has yet to create the counter.
 	return append(mutations, kv.Mutation{
-		Kind: kv.AddOrCreate, Key: a.BuildPurchasedKey(order.ShopperId, order.SaleId, line.ItemId), Delta: -quantity,
+		Kind: kv.AddOrCreate, Key: a.BuildPurchasedKey(order.ShopperId, order.SaleId, line.ItemId), Delta: -quantity, IsOptional: true,
 	})
 }
 
