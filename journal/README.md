@@ -68,6 +68,8 @@ of its day; [docs/](../docs/) describes today's. [bugs/](bugs/) has one report f
 - [Deciding whether a server may be stopped](check-stop.md)
 - [Scrubbing](scrubbing.md)
 - [Continuous backup](continuous-backup.md)
+- [One history in a continuous backup](backup-lineage.md)
+- [A base that survives its coordinator](backup-resumption.md)
 - [What a restore costs](restore-cost.md)
 - [Seeds that waited for the operator](waits-for-the-operator.md)
 - [Rebuilding a busy shard](snapshot-rounds.md)

@@ -1184,7 +1184,7 @@ type ContinuousBackup struct {
 	RecoverableUntil *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=recoverable_until,json=recoverableUntil,proto3" json:"recoverable_until,omitempty"`
 	LagMs            int64                  `protobuf:"varint,6,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"` // The age of recoverable_until, or without it that of the backup. 0 unless is_running.
 	IsWritingBase    bool                   `protobuf:"varint,7,opt,name=is_writing_base,json=isWritingBase,proto3" json:"is_writing_base,omitempty"`
-	Error            string                 `protobuf:"bytes,8,opt,name=error,proto3" json:"error,omitempty"` // The last failure of the work that the servers are retrying, if any.
+	Error            string                 `protobuf:"bytes,8,opt,name=error,proto3" json:"error,omitempty"` // Why the backup stands still, or has stopped without the latest changes.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }

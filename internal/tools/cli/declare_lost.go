@@ -70,7 +70,8 @@ or be named. It restarts the others, and no order commits until the gateways hav
 		printer.writeSuccess(progress, declaration.Addresses)
 		if newID != formerID {
 			fmt.Fprintf(cmd.OutOrStdout(), "The cluster's ID is now %s. Stop every gateway, store that ID in place of %s,\n"+
-				"start the gateways, restart the clients, and run `jorvik audit`.\n", newID, formerID)
+				"start the gateways, restart the clients, and run `jorvik audit`.\n"+
+				"A continuous backup has halted until you run `jorvik backup start` again.\n", newID, formerID)
 		}
 		return nil
 	})
