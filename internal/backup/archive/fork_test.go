@@ -182,4 +182,10 @@ func TestClaimsContinueInTheNextDirectory(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, Claim{Position: last.Position, UntilTS: last.UntilTS}, end)
 	}
+	_, err := Prune(t.Context(), a.writeWindows(0, 3), getTime(4))
+	require.NoError(t, err)
+	directories, err := listClaimDirectories(t.Context(), a, Claim{})
+	require.NoError(t, err)
+	require.Equal(t, []string{last.getDirectory()}, directories)
+	require.ErrorIs(t, CheckEnd(t.Context(), a, first), ErrOtherWriter)
 }

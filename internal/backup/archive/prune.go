@@ -55,7 +55,22 @@ func Prune(ctx context.Context, store objectstore.Store, before time.Time) (resu
 			return result, err
 		}
 	}
-	return result, nil
+	return result, deleteEmptyDirectories(ctx, store, directories[:max(len(directories)-1, 0)])
+}
+
+// deleteEmptyDirectories keeps the root of a file system small. A bucket lists no empty directory.
+func deleteEmptyDirectories(ctx context.Context, store objectstore.Store, directories []string) error {
+	rootEntries, err := store.List(ctx, "", "")
+	for _, root := range rootEntries {
+		if _, isFound := slices.BinarySearch(directories, root.Name); isFound {
+			if entries, err := store.List(ctx, root.Name, ""); err != nil || len(entries) > 0 {
+				return err
+			}
+			// A late claim may have arrived since, and the next prune then deletes the directory.
+			_ = store.Delete(ctx, []string{root.Name})
+		}
+	}
+	return err
 }
 
 // findKeptBase returns the last base that precedes before and restores its own time, or else the first.
