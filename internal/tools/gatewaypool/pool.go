@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/client"
@@ -36,6 +37,16 @@ type Gateway struct {
 	Index      int // In the pool.
 	connection *grpc.ClientConn
 	resolver   *nameResolver
+	pin        *clusterpin.Pin
+}
+
+// WatchOrders names the pool's cluster as that of the cursor, which must come from an earlier call of the pool.
+func (g *Gateway) WatchOrders(
+	ctx context.Context, request *jorvikv1.WatchOrdersRequest, options ...grpc.CallOption,
+) (jorvikv1.OrderService_WatchOrdersClient, error) {
+	named := proto.CloneOf(request)
+	named.ClusterId = g.pin.GetID()
+	return g.OrderServiceClient.WatchOrders(ctx, named, options...)
 }
 
 // Invoke makes a unary call whose response may be any type that jorvikv1.Codec decodes.
@@ -92,6 +103,7 @@ func Dial(config client.Config, connectionCount int) (*Pool, error) {
 				Index:                len(pool.all),
 				connection:           connection,
 				resolver:             resolver,
+				pin:                  pin,
 			})
 		}
 	}
