@@ -3,12 +3,15 @@ package client
 import (
 	"sync"
 	"time"
+
+	"google.golang.org/grpc/codes"
 )
 
 // checkHistory describes the recent health checks of an address, which may be a load balancer's.
 type checkHistory struct {
 	mutex                            sync.Mutex
 	startedAt, succeededAt, failedAt time.Time
+	answeredAt                       time.Time // The end of the last check that did not time out.
 	isLatestSuccess                  bool
 }
 
@@ -18,14 +21,24 @@ func (h *checkHistory) recordStart(now time.Time) {
 	h.startedAt, h.isLatestSuccess = now, false
 }
 
-func (h *checkHistory) recordEnd(now time.Time, isSuccess bool) {
+func (h *checkHistory) recordEnd(now time.Time, code codes.Code, isAvailable bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if h.isLatestSuccess = isSuccess; isSuccess {
+	if code != codes.DeadlineExceeded {
+		h.answeredAt = now
+	}
+	if h.isLatestSuccess = isAvailable && code != codes.DeadlineExceeded; h.isLatestSuccess {
 		h.succeededAt = now
 	} else {
 		h.failedAt = now
 	}
+}
+
+// isUnanswered reports whether checks have ended within window, all by their timeout.
+func (h *checkHistory) isUnanswered(now time.Time, window time.Duration) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return now.Sub(h.failedAt) < window && now.Sub(h.answeredAt) >= window
 }
 
 // expectsReadyGateway reports whether a call that starts now will probably reach a ready gateway, by the checks

@@ -34,6 +34,7 @@ type gateway struct {
 	client     *Client
 	address    string
 	connection *grpc.ClientConn
+	socket     atomic.Pointer[progressConnection] // The latest one of connection, or nil.
 	sender     *orderSender
 
 	isAvailable  atomic.Bool // A preference in selectGateway, never a requirement.
@@ -59,7 +60,7 @@ type gateway struct {
 // newGateway starts to connect to address through the gRPC resolver of scheme.
 func newGateway(client *Client, scheme, address string, options ...grpc.DialOption) (*gateway, error) {
 	g := &gateway{client: client, address: address}
-	progress := grpc.WithTransportCredentials(progressCredentials{client.config.getCredentials(), &g.hasResponded})
+	progress := grpc.WithTransportCredentials(progressCredentials{client.config.getCredentials(), &g.hasResponded, &g.socket})
 	options = slices.Concat(client.config.GetDialOptions(), []grpc.DialOption{progress}, options, client.config.extraDialOptions)
 	var err error
 	if g.connection, err = client.pin.Dial(scheme, address, options...); err != nil {
@@ -162,7 +163,7 @@ func (g *gateway) checkHealth() {
 	g.checks.recordStart(startTime)
 	response, err := grpc_health_v1.NewHealthClient(g.connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{}, grpc.Header(&header))
 	defer func() {
-		g.checks.recordEnd(time.Now(), g.isAvailable.Load() && status.Code(err) != codes.DeadlineExceeded)
+		g.checks.recordEnd(time.Now(), status.Code(err), g.isAvailable.Load())
 	}()
 	if code := status.Code(err); code == codes.Unavailable || code == codes.DeadlineExceeded {
 		g.silentSince.CompareAndSwap(nil, &startTime)

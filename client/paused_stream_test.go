@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"net"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -10,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
@@ -82,6 +85,44 @@ func TestOrdersLeaveAPausedGatewayBehindARoundRobinBalancer(t *testing.T) {
 		})
 		placeOrdersEachSecond(t, newInMemoryClient(t, client.Config{}, balancer), 1, 20)
 	})
+}
+
+func TestOrdersLeaveAConnectionThatABalancerHasStoppedReading(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var connectionCount atomic.Int64
+		var isBlocked atomic.Bool
+		balancer := newPausingBalancer(func(isOrderStream bool) bool {
+			isBlocked.CompareAndSwap(false, isOrderStream)
+			return isBlocked.Load() && connectionCount.Load() == 1
+		})
+		balancer.serverOptions = append(balancer.serverOptions, grpc.Creds(countingCredentials{insecure.NewCredentials(), &connectionCount}))
+		require.Less(t, placeOrdersEachSecond(t, newInMemoryClient(t, client.Config{}, balancer), 1, 10), 10*time.Second)
+	})
+}
+
+type countingCredentials struct {
+	credentials.TransportCredentials
+	connectionCount *atomic.Int64
+}
+
+func (c countingCredentials) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	c.connectionCount.Add(1)
+	return c.TransportCredentials.ServerHandshake(connection)
+}
+
+func TestPingFindsTheOnlyGatewayThatIsNotPaused(t *testing.T) {
+	for runningIndex := range 5 {
+		synctest.Test(t, func(t *testing.T) {
+			gateways := make([]*mockGateway, 20)
+			for index := range gateways {
+				gateways[index] = new(mockGateway)
+				gateways[index].isPaused.Store(index != runningIndex)
+			}
+			store, startTime := newInMemoryClient(t, client.Config{}, gateways...), time.Now()
+			require.NoError(t, store.Ping(t.Context()))
+			require.Less(t, time.Since(startTime), time.Second)
+		})
+	}
 }
 
 func TestWatchWaitsWhileItsGatewayAcceptsIt(t *testing.T) {

@@ -16,6 +16,8 @@ const minProgressBytes = 1 << 10
 type progressCredentials struct {
 	credentials.TransportCredentials
 	hasResponded *atomic.Bool
+	// latest is set to each new connection.
+	latest *atomic.Pointer[progressConnection]
 }
 
 func (c progressCredentials) ClientHandshake(ctx context.Context, authority string, raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
@@ -23,11 +25,13 @@ func (c progressCredentials) ClientHandshake(ctx context.Context, authority stri
 	if err != nil {
 		return nil, nil, err
 	}
-	return &progressConnection{Conn: connection, hasResponded: c.hasResponded}, info, nil
+	wrapped := &progressConnection{Conn: connection, hasResponded: c.hasResponded}
+	c.latest.Store(wrapped)
+	return wrapped, info, nil
 }
 
 func (c progressCredentials) Clone() credentials.TransportCredentials {
-	return progressCredentials{c.TransportCredentials.Clone(), c.hasResponded}
+	return progressCredentials{c.TransportCredentials.Clone(), c.hasResponded, c.latest}
 }
 
 // progressConnection follows the HTTP/2 frames that it reads. Only DATA shows that a gateway runs, because a proxy

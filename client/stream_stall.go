@@ -97,6 +97,12 @@ func (s *orderSender) replaceStalledStreams(now time.Time, streams []*orderStrea
 	if progress.stall > maxStreamStall && s.gateway.checks.expectsReadyGateway(now, checkWindow) && current.stalledAt.CompareAndSwap(nil, &now) {
 		sendSignal(s.wakeup)
 	}
+	// HAProxy stops reading a whole connection whose stream is blocked, so only a new one reaches another gateway.
+	if progress.silence > maxStreamStall && !s.client.config.DisableRetries && s.gateway.checks.isUnanswered(now, checkWindow) {
+		if socket := s.gateway.socket.Swap(nil); socket != nil {
+			go socket.Close() // TLS may wait to send its alert. gRPC fails the calls, and connects again.
+		}
+	}
 	for _, stream := range streams {
 		if stalledAt := stream.stalledAt.Load(); stream == current && stalledAt != nil && now.Sub(*stalledAt) > maxRetirementDelay ||
 			stream != current && s.shouldCancelRetired(stream.getProgress(now), progress) {

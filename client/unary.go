@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -15,12 +14,6 @@ import (
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/serving/balancer"
 )
-
-// Ping returns nil as soon as a gateway responds. It does not check the storage nodes.
-func (c *Client) Ping(ctx context.Context) error {
-	_, err := grpc_health_v1.NewHealthClient(retryingConnection{c}).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
-	return err
-}
 
 // retryingConnection gives the generated stubs retries and failover.
 type retryingConnection struct{ client *Client }
