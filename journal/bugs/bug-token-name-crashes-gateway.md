@@ -14,13 +14,14 @@ The other strings from files, flags and peers:
 
 | String | Before | Now |
 |---|---|---|
-| `--zone`, `--advertise` | Stored, and `GET /v1/status` gave 500 | The server refuses the flag. |
-| Stored zones and addresses, and file names in the servers' errors, in the status | The same | The gateway replaces invalid bytes in every string of the reply. |
+| `--zone`, `--advertise` | JSON replaced their bytes, so two zones could become one | The server refuses the flag. |
 | A peer's address as the label of a relayed link | A panic | Replaced. |
-| A server's error in one result of a batch or a stream | The standard decoder rejected all results | Replaced. |
 | The URL of a restore | JSON replaced its bytes, so it named another directory | Percent-encoded, as that of a backup. |
-| IDs, reasons, metadata; a backup's status; error messages over HTTP and gRPC | Validated, or encoded by a library that replaces or escapes | Unchanged. |
+| IDs, reasons, metadata; the cluster's and a backup's status; error messages | Validated, or encoded by a library that replaces or escapes | Unchanged. |
+
+**A wrong guess.** The first fix also repaired every string of the status, and the errors of batch results. Its test passed without it: the servers send such text as JSON, which already replaces
+invalid bytes, and a shard's reply has only a code. That code and its test were removed.
 
 **Cost.** None on the order's path.
 
-**Tests.** `TestTokenNameMustBeShortText`, `TestStoredTokenNameThatIsNotUTF8IsListedAsText`, `TestStatusOfAServerWhoseZoneIsNotUTF8IsReadable` and `TestPeerAddressThatIsNotUTF8IsAValidLabel`.
+**Tests.** `TestTokenNameMustBeShortText`, `TestStoredTokenNameThatIsNotUTF8IsListedAsText`, `TestServerRefusesFlagsThatAreNotUTF8` and `TestPeerAddressThatIsNotUTF8IsAValidLabel`.

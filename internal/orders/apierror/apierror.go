@@ -3,7 +3,6 @@ package apierror
 
 import (
 	"errors"
-	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -39,8 +38,8 @@ func ConvertError(err error) error {
 		return SnapshotError{err}
 	case errors.Is(err, kv.ErrInvalidCommand): // Validation has missed it, and a retry would not help.
 		return status.Error(codes.Internal, err.Error())
-	default: // A server's error may have a file name, and the result of a batch has it in a string field.
-		return status.Error(codes.Unavailable, strings.ToValidUTF8(err.Error(), "\ufffd"))
+	default:
+		return status.Error(codes.Unavailable, err.Error())
 	}
 }
 

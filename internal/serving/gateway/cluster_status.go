@@ -13,7 +13,6 @@ import (
 	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/orders/schema"
-	"github.com/jorvik-market/jorvik/internal/serving/apicodec"
 	"github.com/jorvik-market/jorvik/internal/serving/gateway/status"
 )
 
@@ -77,8 +76,6 @@ func (g *Gateway) fetchStatus(request *jorvikv1.GetStatusRequest) (*jorvikv1.Get
 		}
 	}
 	response.IsExpirySuspended = slices.Contains(response.Warnings, runbook.ExpirySuspended.Format(suspensionNotice))
-	// The servers' addresses, zones and errors come from their flags and file names.
-	apicodec.ReplaceInvalidUTF8(response.ProtoReflect())
 	return response, nil
 }
 

@@ -35,7 +35,7 @@ func startCluster(t *testing.T, nodeCount int) testCluster {
 	return started
 }
 
-func startStoppableCluster(t *testing.T, nodeCount int, options ...func(*server.Config)) (_ testCluster, stop func()) {
+func startStoppableCluster(t *testing.T, nodeCount int) (_ testCluster, stop func()) {
 	var seeds []keyspace.Address
 	directory := t.TempDir()
 	listeners := make([]net.Listener, nodeCount)
@@ -52,9 +52,6 @@ func startStoppableCluster(t *testing.T, nodeCount int, options ...func(*server.
 		config := server.Config{
 			DataDirectory: dataDirectory, Listener: listener, HTTPListener: freeporttest.Listen(t),
 			Seeds: seeds, MemoryBudget: node.MinMemoryBudget, Logger: testLogger,
-		}
-		for _, apply := range options {
-			apply(&config)
 		}
 		servers.Go(func() error { return server.Run(ctx, config) })
 	}
