@@ -214,7 +214,7 @@ func (a *agent) buildReport() NodeReport {
 	} else if config.Runtime.Now()-a.readyAt > unreadyHeartbeats*config.HeartbeatInterval {
 		report.UnreadyCode, _ = runbook.CutCode(readinessErr.Error())
 	}
-	report.HasDiskFault = host.HasDiskFault()
+	report.HasDiskFault, report.HasFailedDisk = host.HasDiskFault(), host.HasBeenUnwritable(a.server.config.DeadNodeDelay)
 	// A retired store gives way to a snapshot, and its size is not known.
 	if getUsableBytes := a.server.config.GetUsableBytes; getUsableBytes != nil && len(report.Retired) == 0 {
 		report.UsableBytes = getUsableBytes()

@@ -171,6 +171,8 @@ type NodeReport struct {
 	// Retired lists the shards of which the node keeps a corrupt replica's files.
 	Retired      []keyspace.ShardID `json:",omitzero"`
 	HasDiskFault bool               `json:",omitzero"`
+	// HasFailedDisk is placement.Node.HasFailedDisk. The node times it, so a new metadata leader does not restart the delay.
+	HasFailedDisk bool `json:",omitzero"`
 	// UsableBytes is placement.Node.UsableBytes.
 	UsableBytes *int64 `json:",omitzero"`
 	// SilentPeers is the result of replica.Host.ListSilentPeers.

@@ -23,7 +23,7 @@ func (l *leader) describeNodes() []placement.Node {
 		node.HasDiskFault, node.SilentPeers = s.report.HasDiskFault, slices.DeleteFunc(slices.Clone(s.report.SilentPeers), isRecent)
 		node.CPUPercent, node.StolenCPUPercent = s.report.Health.CPUPercent, s.report.Health.StolenCPUPercent
 		node.HasDamagedReplica = slices.ContainsFunc(s.report.Replicas, ReplicaReport.hasDamage)
-		node.UsableBytes = s.report.UsableBytes
+		node.UsableBytes, node.HasFailedDisk = s.report.UsableBytes, s.report.HasFailedDisk
 		if node.IsInBackoff {
 			node.IsDegraded, node.IsSilent = l.isDegraded(record.Address), l.isSilent(record.Address)
 		}

@@ -85,6 +85,8 @@ type Node struct {
 	// StolenCPUPercent is the part of the machine's cores that its host has recently withheld.
 	StolenCPUPercent health.CPUPercent
 	HasDiskFault     bool
+	// HasFailedDisk reports a disk fault that has prevented writes for the dead node delay. The node's voters are replaced, like a dead one's.
+	HasFailedDisk bool
 	// HasDamagedReplica reports a replica that is corrupt, or in which scrubbing has found damage.
 	HasDamagedReplica bool
 	// UsableBytes is the disk space that new replicas may take, or nil if that is unknown.

@@ -103,7 +103,9 @@ func (s *shardState) hasMemberOn(node *nodeState) bool {
 	return slices.ContainsFunc(s.Replicas, func(r keyspace.Replica) bool { return r.Address == node.Address })
 }
 
-func (n *nodeState) mustBeReplaced() bool { return n.Health == Dead || n.IsDecommissioning }
+func (n *nodeState) mustBeReplaced() bool {
+	return n.Health == Dead || n.IsDecommissioning || n.HasFailedDisk
+}
 
 func (n *nodeState) canBalance() bool { return n.canBalanceLeaders() && !n.IsInBackoff }
 

@@ -73,9 +73,13 @@ func (s *Sessions) acceptHeartbeat(address keyspace.Address, header Header, beat
 	needsReply := beat.requestsReply || beat.token != p.peerToken || header.FromProcess != p.process
 	p.peerToken = beat.token
 	isProof := beat.echo == p.token
+	if header.ToProcess == s.config.Process && beat.continuity.roundEcho >= p.record.round {
+		p.lastEchoTick = s.config.Clock.GetTick()
+	}
 	s.checkContinuityLocked(address, header, beat.continuity, isProof)
 	if isProof && header.FromProcess != p.process {
 		p.node, p.process, p.token = header.FromNode, header.FromProcess, s.drawToken()
+		p.lastEchoTick = s.config.Clock.GetTick()
 		s.config.OnNewProcess(address)
 	}
 	if header.FromProcess == p.process {

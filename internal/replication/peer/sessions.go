@@ -74,6 +74,10 @@ type session struct {
 	isSuspected bool
 	// wasSilent is the result of the last DetectFailures.
 	wasSilent bool
+	// lastEchoTick is the last tick at which a heartbeat has shown that the peer hears this process, or else creationTick.
+	lastEchoTick int64
+	// wasUnreachable is the result of the last DetectFailures.
+	wasUnreachable bool
 	// lastUseTick is the last tick at which a heartbeat needed the session.
 	lastUseTick     int64
 	creationTick    int64
@@ -94,6 +98,10 @@ type Status struct {
 	IsOverdue bool
 	// SilentTicks counts the ticks in which this process has expected a heartbeat and had none.
 	SilentTicks int64
+	// UnechoedTicks counts the ticks since the node has last shown that it hears this one. Its own messages may still arrive.
+	UnechoedTicks int64
+	// IsUnreachable reports that those exceed twice the heartbeat timeout, which covers both directions.
+	IsUnreachable bool
 	// IsReplaced reports a new identity at the member's address (S14).
 	IsReplaced bool
 }
@@ -118,6 +126,7 @@ func (s *Sessions) GetStatus(member keyspace.Replica) Status {
 	status, p := Status{IsSilent: true}, s.byAddress[member.Address]
 	if p != nil {
 		status.SilentTicks = s.config.Clock.GetTick() - max(p.lastHeardTick.Load(), p.creationTick)
+		status.UnechoedTicks, status.IsUnreachable = s.config.Clock.GetTick()-p.lastEchoTick, s.isUnreachable(p)
 	}
 	switch {
 	case p == nil || p.process == 0:
@@ -132,11 +141,16 @@ func (s *Sessions) GetStatus(member keyspace.Replica) Status {
 	return status
 }
 
+func (s *Sessions) isUnreachable(p *session) bool {
+	clock := s.config.Clock
+	return clock.GetTick()-p.lastEchoTick > clock.CountTicks(2*clock.failureTimeout)
+}
+
 // useSessionLocked returns the session with address, which it creates or keeps from expiring.
 func (s *Sessions) useSessionLocked(address keyspace.Address) *session {
 	p, tick := s.byAddress[address], s.config.Clock.GetTick()
 	if p == nil {
-		p = &session{record: s.getProcessRecordLocked(address), token: s.drawToken(), wasSilent: true, creationTick: tick}
+		p = &session{record: s.getProcessRecordLocked(address), token: s.drawToken(), wasSilent: true, creationTick: tick, lastEchoTick: tick}
 		p.lastHeardTick.Store(math.MinInt32)
 		s.byAddress[address] = p
 	}
@@ -198,14 +212,15 @@ func (s *Sessions) HandleDisconnect(address keyspace.Address) (isNew bool) {
 	return true
 }
 
-// DetectFailures runs once per tick, and deletes the unused sessions. It reports whether any Status.IsSilent has changed.
+// DetectFailures runs once per tick, and deletes the unused sessions. It reports whether any Status.IsSilent or Status.IsUnreachable has changed.
 func (s *Sessions) DetectFailures() (hasChanged bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for address, p := range s.byAddress {
 		isSilent := s.config.Clock.HasTimedOut(p.lastHeardTick.Load())
-		hasChanged = hasChanged || isSilent != p.wasSilent
-		p.wasSilent = isSilent
+		isUnreachable := s.isUnreachable(p)
+		hasChanged = hasChanged || isSilent != p.wasSilent || isUnreachable != p.wasUnreachable
+		p.wasSilent, p.wasUnreachable = isSilent, isUnreachable
 		if s.config.Clock.GetTick()-p.lastUseTick > sessionExpiryTicks {
 			delete(s.byAddress, address)
 		}

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
 	"github.com/jorvik-market/jorvik/internal/replication/peer"
@@ -19,6 +20,11 @@ func (h *Host) getCondition() peer.Condition {
 // replica still needs. The latter is no part of peer.Condition, because the node's other replicas work.
 func (h *Host) HasDiskFault() bool { return h.hasDiskFault.Load() || h.hasFailedSnapshot.Load() }
 
+// HasBeenUnwritable reports whether the disk has been stalled, full or failing for longer than duration. A slow one has not.
+func (h *Host) HasBeenUnwritable(duration time.Duration) bool {
+	return h.clock.GetTick()-h.lastWritableTick.Load() > h.clock.CountTicks(duration)
+}
+
 // checkDisk makes the leaders hand over while the disk is slow, stalled, full or failing.
 func (h *Host) checkDisk() {
 	h.log.Probe(5 * h.config.DiskStallTimeout)
@@ -32,8 +38,11 @@ func (h *Host) checkDisk() {
 	} else if slowTicks > 0 && slowTicks < maxSlowDiskTicks {
 		h.slowDiskTicks.Add(1)
 	}
-	hasFault := health.Err != nil || health.StallDuration > h.config.DiskStallTimeout || slowTicks > 0 ||
-		h.clock.GetTick() < h.storeFailureEndTick.Load()
+	isUnwritable := health.Err != nil || health.StallDuration > h.config.DiskStallTimeout || h.clock.GetTick() < h.storeFailureEndTick.Load()
+	if !isUnwritable {
+		h.lastWritableTick.Store(h.clock.GetTick())
+	}
+	hasFault := isUnwritable || slowTicks > 0
 	h.hasFailedSnapshot.Store(slices.ContainsFunc(h.listReplicas(), (*replica).lacksFailedSnapshot))
 	if h.hasDiskFault.Swap(hasFault) == hasFault {
 		return

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
@@ -9,13 +10,14 @@ import (
 )
 
 // Every replica that restarts waits for every other voter (S15), but not for a learner. So a
-// leader demotes a voter that is lost or silent, without the metadata group (S26). Placement
+// leader demotes a voter that is lost, silent or unreachable, without the metadata group (S26). Placement
 // promotes it when it returns, or replaces it.
 
 // hasFailingVoter reports whether demoteFailedVoter may soon have work.
 func (r *replica) hasFailingVoter() bool {
 	return slices.ContainsFunc(r.leadership.followers, func(f *follower) bool {
-		return !f.IsLearner && (r.goneReplicas[f.ID] || r.host.peers.GetStatus(f.Replica).IsSilent)
+		status := r.host.peers.GetStatus(f.Replica)
+		return !f.IsLearner && (r.goneReplicas[f.ID] || status.IsSilent || status.IsUnreachable)
 	})
 }
 
@@ -27,8 +29,7 @@ func (r *replica) demoteFailedVoter() {
 	// A new leader may have been cut off itself, and not have heard from a healthy voter yet.
 	isSettled := r.host.clock.HasTimedOut(r.leadership.startTick)
 	for _, f := range r.leadership.followers {
-		status := r.host.peers.GetStatus(f.Replica)
-		if !f.IsLearner && (r.isLost(f.Replica) || isSettled && status.SilentTicks > r.host.clock.CountTicks(r.config.DemotionDelay)) {
+		if !f.IsLearner && (r.isLost(f.Replica) || isSettled && r.hasStoppedAnswering(f)) {
 			change := reconfig.Change{Kind: reconfig.Demote, ShardID: r.shard, Epoch: r.appliedMembership.Epoch, NodeID: f.NodeID}
 			r.beginChange(change, func(_ keyspace.Descriptor, err error) {
 				if err == nil {
@@ -38,6 +39,18 @@ func (r *replica) demoteFailedVoter() {
 			return
 		}
 	}
+}
+
+// hasStoppedAnswering reports whether the node of f has been silent for DemotionDelay, or has heard nothing from this one for as long.
+// A follower that still acknowledges entries is only behind a slow link.
+func (r *replica) hasStoppedAnswering(f *follower) bool {
+	status, delayTicks := r.host.peers.GetStatus(f.Replica), r.host.clock.CountTicks(r.config.DemotionDelay)
+	return status.SilentTicks > delayTicks || status.UnechoedTicks > delayTicks && r.isFollowerStalled(f)
+}
+
+// isFollowerStalled reports that the retry timer has run for FailureTimeout since f last acknowledged a new entry.
+func (r *replica) isFollowerStalled(f *follower) bool {
+	return time.Duration(f.stalledRetryCount)*r.config.getRetryInterval() > r.config.FailureTimeout
 }
 
 // isSendSuppressed reports whether this replica, as a leader or candidate, sends member id nothing.

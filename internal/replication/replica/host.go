@@ -39,6 +39,8 @@ type Host struct {
 	bufferedBytes atomic.Int64
 	// storeFailureEndTick is the tick until which a failed store operation counts as a disk fault.
 	storeFailureEndTick atomic.Int64
+	// lastWritableTick is the last tick at which the disk was not stalled, full or failing.
+	lastWritableTick atomic.Int64
 	// slowDiskTicks is the number of fast ticks for which a slow disk still counts as a fault.
 	slowDiskTicks   atomic.Int64
 	hasDiskFault    atomic.Bool

@@ -108,8 +108,8 @@ func (s *publishedState) isCorrupt() bool { return s.phase.isUnusable() && s.pha
 
 type publishedFollower struct {
 	keyspace.Replica
-	match                                uint64
-	isCaughtUp, isGone, isSendSuppressed bool
+	match                                           uint64
+	isCaughtUp, isStalled, isGone, isSendSuppressed bool
 }
 
 // hasLeader is false on a voter until its leader has committed an entry.
@@ -151,7 +151,7 @@ func (r *replica) publishState() {
 	r.publishedFollowers = r.publishedFollowers[:0]
 	if r.leadership != nil {
 		for _, f := range r.leadership.followers {
-			r.publishedFollowers = append(r.publishedFollowers, publishedFollower{f.Replica, f.match, r.isCaughtUp(f), r.goneReplicas[f.ID], r.isSendSuppressed(f.ID)})
+			r.publishedFollowers = append(r.publishedFollowers, publishedFollower{f.Replica, f.match, r.isCaughtUp(f), r.isFollowerStalled(f), r.goneReplicas[f.ID], r.isSendSuppressed(f.ID)})
 		}
 	}
 }
@@ -215,7 +215,7 @@ func (h *Host) GetReplicas() []Status {
 			node := h.peers.GetStatus(f.Replica)
 			status.Followers = append(status.Followers, FollowerStatus{
 				Replica: f.Replica, LagEntries: state.commitIndex - min(f.match, state.commitIndex),
-				IsLive: node.IsLive && !node.Condition.HasDiskFault, IsCaughtUp: f.isCaughtUp && node.IsLive, IsLost: f.isGone || node.IsReplaced,
+				IsLive: node.IsLive && !node.Condition.HasDiskFault, IsCaughtUp: f.isCaughtUp && node.IsLive && (!node.IsUnreachable || !f.isStalled), IsLost: f.isGone || node.IsReplaced,
 			})
 		}
 		statuses = append(statuses, status)
