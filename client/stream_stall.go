@@ -100,7 +100,7 @@ func (s *orderSender) replaceStalledStreams(now time.Time, streams []*orderStrea
 	// HAProxy stops reading a whole connection whose stream is blocked, so only a new one reaches another gateway.
 	if progress.silence > maxStreamStall && !s.client.config.DisableRetries && s.gateway.checks.isUnanswered(now, checkWindow) {
 		if socket := s.gateway.socket.Swap(nil); socket != nil {
-			go socket.Close() // TLS may wait to send its alert. gRPC fails the calls, and connects again.
+			go func() { _ = socket.Close() }() // TLS may wait to send its alert. gRPC fails the calls, and connects again.
 		}
 	}
 	for _, stream := range streams {
