@@ -13,9 +13,12 @@ readable log was not checked at all.
 That left a group of two voters without a remedy short of `--accept-loss`, because naming the erased one declares half of them (S33). A voter whose server reports
 its loss needs no name, so such a command now plans that group as if it had not named it, which is the former automatic plan.
 
+**First attempt.** Deleting the exemption left a hole, which the model's new scenario found in its long form. The exemption for a split's new child applied to any
+member whose last commit was a membership, so also to a copy that had just removed the lagging voter. A replica now reports whether that commit is its split.
+
 **What remains.** An operator who declares the lost disk beside such a copy continues from the copy. `docs/guarantees.md` lists that.
 
-**Tests.** `TestLostDiskConfirmsNoCopyThatHasRun` in `internal/replication/replica`, and the model's scenarios `run_copy_and_empty_disk` and `run_copy_and_damaged_store`.
+**Tests.** `TestLostDiskConfirmsNoCopyThatHasRun` and `TestEmptyDiskConfirmsNoCopyThatEndsWithARemoval` in `internal/replication/replica`, and the model's scenarios `run_copy_and_empty_disk` and `run_copy_and_damaged_store`.
 
 **Cost.** An erased or damaged disk beside a restarted and a lagging server needs `declare-lost`. Of 1,500 simulated runs, the operator ran that command 3 times.
 

@@ -118,7 +118,7 @@ func (m *model) appendReport(reports []recovery.ReplicaReport, i int, view repli
 	return append(reports, recovery.ReplicaReport{
 		ID: keyspace.ReplicaID(view.id), Condition: view.condition, PrefixCondition: view.prefixCondition, State: m.buildState(view), Token: encodeToken(i, view.token),
 		HasRejoined: view.hasRejoined, WasCurrent: view.wasCurrent, HasSplitRows: view.hasSplitRows, MayBeRemoved: view.mayBeRemoved,
-		RelayedCommits: m.buildRelayedCommits(view), DeclaredNodes: view.declaredCounts.listNodes(),
+		RelayedCommits: m.buildRelayedCommits(view), DeclaredNodes: view.declaredCounts.listNodes(), IsAtSplit: m.get(view.commit).origin != 0,
 		MissingCommit:  recovery.EntryID{Index: uint64(view.missingIndex), Term: uint64(view.missingTerm)},
 		CommittedRange: m.getMembership(cmp.Or(view.commit, view.known)).Range, History: m.getHistory(view.commit, view.known),
 	})

@@ -61,7 +61,7 @@ func (g *group) findUnconfirmedMember() keyspace.Address {
 		isConfirmingPeer := func(other Member) bool { return other.ID != m.ID && other.getLastEntry().Term >= term }
 		hasOtherLog := slices.ContainsFunc(g.members, func(other Member) bool { return other.ID != m.ID && other.getLastEntry().Index > 0 })
 		// A new child has only its parent's commits, and a voter that has skipped the split is absent too.
-		mayBeNewChild := !hasOtherLog && m.Report.Commit == m.Report.Membership.Entry
+		mayBeNewChild := !hasOtherLog && m.Report.IsAtSplit
 		if term != 0 && m.getLastEntry().Term >= term && !m.Report.HasRejoined && !mayBeNewChild && !slices.ContainsFunc(g.members, isConfirmingPeer) {
 			return m.Address
 		}

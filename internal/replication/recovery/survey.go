@@ -136,6 +136,8 @@ type ReplicaReport struct {
 	DeclaredNodes []keyspace.NodeID `json:",omitzero"`
 	// HasSplitRows reports a lost replica beside which its split has kept the shard's first rows.
 	HasSplitRows bool `json:",omitzero"`
+	// IsAtSplit reports that Commit is the entry of the split that created the shard.
+	IsAtSplit bool `json:",omitzero"`
 	// IsLeading reports that a quorum has confirmed this replica's leadership during the survey.
 	IsLeading bool `json:",omitzero"`
 	// Token is nonzero while a recovery has the replica stopped.

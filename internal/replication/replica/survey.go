@@ -154,6 +154,7 @@ func (r *replica) buildReport() recovery.ReplicaReport {
 		r.handleLogFailure(err)
 	}
 	report.Condition, report.Membership, report.MissingCommit = r.getCondition(), r.membership, r.rejoin.MissingCommit
+	report.IsAtSplit = r.registration.Parent != 0 && report.Commit == r.registration.Membership.Entry
 	report.ClientCommits = r.registration.ClientCommits
 	for _, commit := range report.ClientCommits {
 		if r.hasOpenStore() && r.lacksClientCommit(commit) && recovery.CompareEntries(commit, report.MissingCommit) > 0 {

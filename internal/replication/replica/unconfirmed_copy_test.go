@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/disk/storage"
+	"github.com/jorvik-market/jorvik/internal/replication/reconfig"
 	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
@@ -44,4 +45,24 @@ func TestLostDiskConfirmsNoCopyThatHasRun(t *testing.T) {
 			require.ErrorIs(t, c.nodes[0].host.CheckReadiness(), recovery.ErrNoConfirmingPeer)
 		})
 	}
+}
+
+// The copy's last commit is a membership without node 2, so no other member has a log, as in a split's new child.
+func TestEmptyDiskConfirmsNoCopyThatEndsWithARemoval(t *testing.T) {
+	c := newCluster(t, clusterOptions{})
+	c.writeMany(positionCount)
+	c.RunFor(time.Second)
+	c.nodes[0].restoreDisk(c.runCopy(c.copyDisks(), func() {
+		c.writeMany(positionCount)
+		c.changeMember(reconfig.TransferLeadership, c.nodes[0])
+		c.changeMember(reconfig.Remove, c.nodes[2])
+		c.RunFor(15 * time.Second)
+	})[0])
+	c.nodes[0].hasOtherHistory = true
+	c.nodes[1].eraseDisk()
+	for _, n := range c.nodes {
+		n.start()
+	}
+	c.requireNoNewValue(15 * time.Second)
+	require.ErrorIs(t, c.nodes[0].host.CheckReadiness(), recovery.ErrNoConfirmingPeer)
 }
