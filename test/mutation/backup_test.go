@@ -29,7 +29,7 @@ var backupRules = []weakenedRule{
 		{"kv/mvcc/changes.go", "(timestamp > r.AfterTS || r.AfterTS == 0)", "true"},
 	}},
 	{"a restore omits later changes", restoredSaleTest, []edit{
-		{"backup/archive/plan.go", "min(manifest.UntilTS, snapshotTS)", "manifest.UntilTS"},
+		{"backup/archive/plan.go", "min(manifest.UntilTS, path.SnapshotTS)", "manifest.UntilTS"},
 	}},
 	{"the backup holds the safe point", "test/sim/TestBackupCatchesUpAfterAnOutageOfTheDestination", []edit{
 		{"backup/continuous/rounds.go", "case chain.StartTS == 0:", "case true:"},

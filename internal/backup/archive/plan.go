@@ -63,7 +63,7 @@ func ReadPlan(ctx context.Context, store objectstore.Store, id ID, path Path) (*
 	if err != nil {
 		return nil, err
 	}
-	plan, snapshotTS := &Plan{ID: id, Path: path}, path.SnapshotTS
+	plan := &Plan{ID: id, Path: path}
 	var reachedTS keyspace.Timestamp
 	for batch := range slices.Chunk(slices.Insert(chain, 0, Window{UntilTS: plan.BaseTS}), manifestBatchSize) {
 		manifests, err := readManifests(ctx, store, id, batch)
@@ -71,7 +71,7 @@ func ReadPlan(ctx context.Context, store objectstore.Store, id ID, path Path) (*
 			return nil, err
 		}
 		for _, manifest := range manifests {
-			plan.addObjects(&manifest, Window{AfterTS: reachedTS, UntilTS: min(manifest.UntilTS, snapshotTS)})
+			plan.addObjects(&manifest, Window{AfterTS: reachedTS, UntilTS: min(manifest.UntilTS, path.SnapshotTS)})
 			reachedTS = manifest.UntilTS
 		}
 	}
