@@ -14,6 +14,9 @@ period is logged before its answer. A successor continues from those values, so 
 
 A node may have returned after the last entry. So a new leader adds the inherited silence only after it has waited for the node for the liveness timeout.
 
+The first version logged all periods with each change. The simulation has up to 1,320 periods and may allow only 2 KiB of uncommitted entries, so that proposal was
+dropped, the leadership restarted, and it repeated for ever (seed 10331 of `TestRestoresMatchTheRecordedSale`). An entry now has only the last period.
+
 **Cost.** One entry of about 100 bytes every 5 s, and 30 bytes more for each silent node.
 
 **Still per leader:** the 600 s after which a lagging learner is replaced, and the 10 s of `RANGE_WITHOUT_SHARD`. Placement also still makes the moves.

@@ -68,3 +68,15 @@ func TestAcceptedLossOfTheMetadataQuorumOfNineServers(t *testing.T) {
 	c.waitUntilReplicated()
 	c.checkAudit()
 }
+
+// A loss may keep the receipts of rows that it gives up, so the restore could not notice a missing row.
+func TestRestoreDoesNotContinueAfterAnAcceptedLoss(t *testing.T) {
+	const snapshotTS = 1 << 40
+	c := startCluster(t, localcluster.Config{NodeCount: 4, IsForRestore: true})
+	require.NoError(t, c.store.Restore(t.Context(), snapshotTS, nil))
+	c.kill("server-4")
+	c.acceptLoss(c.getAddress("server-4"))
+	c.waitUntilReady()
+	require.ErrorContains(t, c.store.Restore(t.Context(), snapshotTS, nil), "has accepted a loss")
+	require.ErrorContains(t, c.store.FinishIndexedRestore(t.Context(), snapshotTS, 0), "has accepted a loss")
+}

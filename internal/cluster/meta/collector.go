@@ -2,6 +2,7 @@ package meta
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
@@ -24,6 +25,22 @@ type retentionPeriod struct {
 	OldestTS keyspace.Timestamp
 }
 
+// periodChange adds or replaces the last period, and drops those before FirstStartedAt.
+type periodChange struct {
+	retentionPeriod
+	FirstStartedAt time.Duration
+}
+
+func (c *collector) getChange() *periodChange {
+	return &periodChange{c.periods[len(c.periods)-1], c.periods[0].StartedAt}
+}
+
+func (c *periodChange) apply(periods []retentionPeriod) []retentionPeriod {
+	return append(slices.DeleteFunc(periods, func(period retentionPeriod) bool {
+		return period.StartedAt < c.FirstStartedAt || period.StartedAt == c.StartedAt
+	}), c.retentionPeriod)
+}
+
 // hold reports whether it has changed the periods.
 func (c *collector) hold(snapshotTS keyspace.Timestamp) (isChanged bool, _ error) {
 	if snapshotTS < c.safePoint {
@@ -38,7 +55,7 @@ func (c *collector) hold(snapshotTS keyspace.Timestamp) (isChanged bool, _ error
 func (l *leader) holdSnapshot(snapshotTS keyspace.Timestamp) error {
 	isChanged, err := l.collector.hold(snapshotTS)
 	if isChanged {
-		l.propose(command{Periods: l.collector.periods})
+		l.propose(command{Period: l.collector.getChange()})
 	}
 	return err
 }

@@ -16,7 +16,7 @@ type TableSpec = placement.TableSpec
 
 // state is the whole replicated state of the metadata group.
 type state struct {
-	// ClusterID is zero until an initialization applies, and has no other use. Each server's ClusterIdentity has the present ID.
+	// ClusterID is zero until an initialization applies. Each server's ClusterIdentity has the present ID, which differs after an accepted loss.
 	ClusterID    ClusterID
 	InitCallID   uint64
 	Tables       []TableSpec
@@ -71,7 +71,7 @@ type command struct {
 	Backup         json.RawMessage        `json:",omitzero"`
 	Loss           lossRecord             `json:",omitzero"`
 	Timers         *timers                `json:",omitzero"`
-	Periods        []retentionPeriod      `json:",omitzero"`
+	Period         *periodChange          `json:",omitzero"`
 }
 
 type initialization struct {
@@ -106,8 +106,8 @@ func (s *state) apply(c command) {
 	if c.Timers != nil {
 		s.Timers = *c.Timers
 	}
-	if c.Periods != nil {
-		s.Periods = c.Periods
+	if c.Period != nil {
+		s.Periods = c.Period.apply(s.Periods)
 	}
 	s.NextShardID = max(s.NextShardID, c.NextShardID)
 	s.TimestampBound = max(s.TimestampBound, c.TimestampBound)

@@ -65,6 +65,7 @@ func TestSafePointRespectsRetentionAndHolds(t *testing.T) {
 		var uses []use
 		// replicated is the last value of elapsed that a successor would inherit.
 		var elapsed, replicated time.Duration
+		var stored state
 		nextTS := keyspace.Timestamp(100)
 		for now := time.Duration(0); now < 3*time.Hour; now += 10 * time.Second {
 			if elapsed += 10 * time.Second; random.IntN(10) == 0 {
@@ -73,13 +74,17 @@ func TestSafePointRespectsRetentionAndHolds(t *testing.T) {
 			if len(c.periods) == 0 || elapsed-c.periods[len(c.periods)-1].StartedAt >= interval {
 				c.startPeriod(elapsed, nextTS, retention)
 				replicated = elapsed
+				stored.apply(command{Period: c.getChange()})
 			} else if random.IntN(2) == 0 {
 				replicated = elapsed
 			}
 			uses = append(uses, use{now, nextTS})
 			if held := uses[max(len(uses)-1-random.IntN(90), 0)].snapshotTS; random.IntN(10) == 0 {
-				if _, err := c.hold(held); held >= c.safePoint {
+				if isChanged, err := c.hold(held); held >= c.safePoint {
 					require.NoError(t, err)
+					if isChanged {
+						stored.apply(command{Period: c.getChange()})
+					}
 					uses = append(uses, use{now, held})
 				} else {
 					require.ErrorIs(t, err, ErrSnapshotExpired)
@@ -91,6 +96,7 @@ func TestSafePointRespectsRetentionAndHolds(t *testing.T) {
 				require.LessOrEqual(t, c.safePoint, uses[i].snapshotTS)
 			}
 			require.LessOrEqual(t, len(c.periods), 20)
+			require.Equal(t, c.periods, stored.Periods)
 		}
 		require.Greater(t, c.safePoint, uses[len(uses)/2].snapshotTS, "seed %d", seed)
 	}

@@ -25,6 +25,8 @@ type Status struct {
 	SafePoint keyspace.Timestamp
 	// IsForRestore reports that `init --for-restore` created the cluster.
 	IsForRestore bool `json:",omitzero"`
+	// HasAcceptedLoss reports that `declare-lost --accept-loss` has changed the cluster's ID.
+	HasAcceptedLoss bool `json:",omitzero"`
 	// HighestTerm is recovery.Directory.HighestTerm.
 	HighestTerm uint64 `json:",omitzero"`
 	// MissingRanges are the sorted ranges that have had no shard for longer than a split takes.
@@ -91,7 +93,7 @@ func (l *leader) getStatus() Status {
 	status := Status{
 		ClusterID: l.clusterID, SafePoint: l.state.SafePoint, IsForRestore: l.state.IsForRestore,
 		Meta:          keyspace.Route{Descriptor: l.group.Descriptor(), Leader: l.server.config.Network.LocalAddress()},
-		MissingRanges: l.listMissingRanges(),
+		MissingRanges: l.listMissingRanges(), HasAcceptedLoss: l.state.ClusterID != l.clusterID,
 	}
 	replicaCounts, leaderCounts := map[keyspace.NodeID]int{}, map[keyspace.Address]int{}
 	for i := range l.state.Shards {

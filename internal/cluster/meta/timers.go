@@ -49,7 +49,7 @@ func (l *leader) advanceTimers() {
 		return
 	}
 	isAdvanced := c.startPeriod(current.Elapsed, l.oracle.Advance(), l.config.Retention)
-	l.propose(command{Timers: &current, Periods: c.periods, SafePoint: c.safePoint})
+	l.propose(command{Timers: &current, Period: c.getChange(), SafePoint: c.safePoint})
 	if isAdvanced {
 		l.collectGarbage()
 	}

@@ -6,6 +6,7 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
+	"github.com/jorvik-market/jorvik/internal/cluster/meta"
 	"github.com/jorvik-market/jorvik/internal/kv"
 	"github.com/jorvik-market/jorvik/internal/kv/txn"
 	"github.com/jorvik-market/jorvik/internal/orders/apierror"
@@ -88,19 +89,44 @@ func (r *Restorer) CheckRestoring(done func(error)) {
 				"an earlier restore of this backup has finished, and the cluster serves calls; to undo later changes, restore it into a new cluster",
 			)
 		}
-		done(err)
+		if err != nil {
+			done(err)
+			return
+		}
+		r.checkNoLoss(done)
+	})
+}
+
+// checkNoLoss fails after an accepted loss, which may have kept receipts without their rows, or rows without their claim.
+func (r *Restorer) checkNoLoss(done func(error)) {
+	r.Metadata.GetStatus(func(cluster meta.Status, err error) {
+		switch {
+		case err != nil:
+			done(apierror.ConvertError(err))
+		case cluster.HasAcceptedLoss:
+			done(status.Error(codes.FailedPrecondition,
+				"the cluster has accepted a loss, so it may lack rows that it has received; restore the backup into a new cluster"))
+		default:
+			done(nil)
+		}
 	})
 }
 
 // finishRestore moves the oracle to a band that the backup's source does not use, and then opens the cluster.
 func (r *Restorer) finishRestore(backupTS keyspace.Timestamp, done func(error)) {
 	band := keyspace.SelectBand(backupTS, uint64(r.Metadata.GetClusterID()))
-	r.Metadata.SetTimestampBand(band, func(err error) {
+	r.checkNoLoss(func(err error) {
 		if err != nil {
-			done(apierror.ConvertError(err))
+			done(err)
 			return
 		}
-		r.openRestoredCluster(backupTS, band, done)
+		r.Metadata.SetTimestampBand(band, func(err error) {
+			if err != nil {
+				done(apierror.ConvertError(err))
+				return
+			}
+			r.openRestoredCluster(backupTS, band, done)
+		})
 	})
 }
 

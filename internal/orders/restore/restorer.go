@@ -28,6 +28,7 @@ type Metadata interface {
 	// IsForRestore is valid once Coordinator has reached a shard, whose route comes with it.
 	IsForRestore() bool
 	GetClusterID() meta.ClusterID
+	GetStatus(done func(meta.Status, error))
 }
 
 // Tracker reads and advances the markers: the cluster's phase, and the suspension of expiry.
