@@ -50,7 +50,7 @@ var backupRules = []weakenedRule{
 		{"backup/continuous/rounds.go", "case known.ClusterID != r.service.Metadata.GetClusterID():", "case known.ClusterID == 0:"},
 	}},
 	{"each attempt writes the same header", "test/sim/TestLateHeaderWriteChangesNoBackup", []edit{
-		{"backup/continuous/control.go", "return known.PendingURL == s.target.URL", "return false"},
+		{"backup/continuous/control.go", "if known.PendingURL == s.target.URL {", "if false {"},
 	}},
 	{"a stop keeps its failure", "test/sim/TestRepeatedStopReportsTheMissingChanges", []edit{
 		{"backup/continuous/control.go", "backup.Error = failure", "backup.Error = failure[:0]"},

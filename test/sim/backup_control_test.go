@@ -60,7 +60,7 @@ func TestLateHeaderWriteChangesNoBackup(t *testing.T) {
 	other := newDestination(2)
 	runWithBackup(t, time.Minute, addDestination(other), func(f *injector, _ *backedUpSale) {
 		f.stopBackup()
-		other.isLate = func(string) bool { return true }
+		other.isLate = func(name string) bool { return name == "header" }
 		require.Error(t, f.requestBackupStart(otherBackupURL))
 		other.isLate = nil
 		f.restartMetadataLeader()

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -188,4 +189,27 @@ func TestClaimsContinueInTheNextDirectory(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{last.getDirectory()}, directories)
 	require.ErrorIs(t, CheckEnd(t.Context(), a, first), ErrOtherWriter)
+}
+
+func TestLateHeaderOfAnotherClusterReplacesNoArchive(t *testing.T) {
+	for seed := range uint64(200) {
+		m := &model{random: rand.New(rand.NewPCG(seed, 0)), objects: map[string][]byte{}}
+		var createdIDs []ID
+		for _, id := range []ID{"a", "b"} {
+			m.startProcess(func(p *modelProcess) {
+				if Create(t.Context(), p, id, "cluster-"+string(id)) == nil {
+					createdIDs = append(createdIDs, id)
+				}
+			})
+		}
+		for range 100 {
+			m.processes[m.random.IntN(2)].resume()
+		}
+		for _, applyWrite := range m.lateWrites {
+			applyWrite()
+		}
+		for _, id := range createdIDs {
+			require.NoError(t, CheckID(t.Context(), &modelProcess{model: m}, id), "seed %d", seed)
+		}
+	}
 }

@@ -21,6 +21,7 @@ const formatVersion = 1
 // The names in an archive.
 const (
 	headerName        = "header"
+	creatorPrefix     = "creator-"
 	basesDirectory    = "bases"
 	changesDirectory  = "changes"
 	dataDirectory     = "data"
@@ -118,24 +119,37 @@ func readManifests(ctx context.Context, store objectstore.Store, id ID, windows 
 	return manifests, nil
 }
 
-// CheckEmpty fails unless the store can take a new archive.
-func CheckEmpty(ctx context.Context, store objectstore.Store) error {
+// CheckEmpty fails unless the store can take the new archive id.
+func CheckEmpty(ctx context.Context, store objectstore.Store, id ID) error {
 	entries, err := store.List(ctx, "", "")
 	if err != nil {
 		return err
 	}
 	for _, entry := range entries {
-		isInterruptedHeader := strings.HasPrefix(entry.Name, headerName+".") && strings.HasSuffix(entry.Name, durable.TemporarySuffix)
-		if !isInterruptedHeader && entry.Name != "lost+found" { // The root of a volume has it.
+		isCreator := strings.HasPrefix(entry.Name, creatorPrefix)
+		switch {
+		case entry.Name == "lost+found", entry.Name == creatorPrefix+string(id): // The root of a volume has the first.
+		case (isCreator || strings.HasPrefix(entry.Name, headerName+".")) && strings.HasSuffix(entry.Name, durable.TemporarySuffix):
+		case isCreator:
+			return fmt.Errorf("it holds %q, so another cluster has begun to create a backup there; name another URL", entry.Name)
+		default:
 			return fmt.Errorf("it holds %q, and no backup; name an empty directory or prefix", entry.Name)
 		}
 	}
 	return nil
 }
 
-// Create starts an archive in an empty store. Its write can take effect after it has failed, so a repeat needs the same id.
+// Create starts an archive in an empty store. Its writes can take effect after it has failed, so a repeat needs the same id.
+// As with a Claim, only one id gets as far as the header.
 func Create(ctx context.Context, store objectstore.Store, id ID, clusterID string) error {
-	if err := CheckEmpty(ctx, store); err != nil {
+	err := CheckEmpty(ctx, store, id)
+	if err == nil {
+		err = store.Put(ctx, creatorPrefix+string(id), []byte("\n"))
+	}
+	if err == nil {
+		err = CheckEmpty(ctx, store, id)
+	}
+	if err != nil {
 		return err
 	}
 	return store.Put(ctx, headerName, encodeDocument(Header{FormatVersion: formatVersion, ID: id, ClusterID: clusterID}))

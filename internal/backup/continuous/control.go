@@ -130,16 +130,17 @@ func (s *startCall) openArchive(presentTS keyspace.Timestamp, err error) {
 	}
 	record, clusterID := &s.coordinator.record, s.coordinator.service.Metadata.GetClusterID().String()
 	var header archive.Header
+	newID := s.selectNewID()
 	s.useStore(func(ctx context.Context, store objectstore.Store) (err error) {
 		if header, err = archive.ReadHeader(ctx, store); errors.Is(err, objectstore.ErrNotFound) {
-			return archive.CheckEmpty(ctx, store)
+			return archive.CheckEmpty(ctx, store, newID)
 		}
 		return err
 	}, func() {
 		isKnown := header.ID == record.BackupID || slices.ContainsFunc(record.KnownArchives, func(known knownArchive) bool { return known.ID == header.ID })
 		switch s.target.BackupID = header.ID; {
 		case header.ID == "":
-			s.createArchive(clusterID)
+			s.createArchive(newID, clusterID)
 		case header.ClusterID == clusterID || isKnown:
 			s.findEnd()
 		default:
@@ -148,18 +149,25 @@ func (s *startCall) openArchive(presentTS keyspace.Timestamp, err error) {
 	})
 }
 
-// createArchive replicates the ID before it writes the header.
-func (s *startCall) createArchive(clusterID string) {
-	c, runtime := s.coordinator, s.coordinator.service.Runtime
-	created := knownArchive{archive.ID(fmt.Sprintf("%016x%016x", runtime.Uint64(), runtime.Uint64())), s.target.URL}
-	if index := slices.IndexFunc(c.record.KnownArchives, func(known knownArchive) bool { return known.PendingURL == s.target.URL }); index >= 0 {
-		created = c.record.KnownArchives[index]
+// selectNewID returns the ID of an earlier attempt at the same URL, or else a random one.
+func (s *startCall) selectNewID() archive.ID {
+	for _, known := range s.coordinator.record.KnownArchives {
+		if known.PendingURL == s.target.URL {
+			return known.ID
+		}
 	}
-	s.target.BackupID = created.ID
-	c.record.addKnownArchive(created)
+	runtime := s.coordinator.service.Runtime
+	return archive.ID(fmt.Sprintf("%016x%016x", runtime.Uint64(), runtime.Uint64()))
+}
+
+// createArchive replicates id before it writes the header.
+func (s *startCall) createArchive(id archive.ID, clusterID string) {
+	c := s.coordinator
+	s.target.BackupID = id
+	c.record.addKnownArchive(knownArchive{id, s.target.URL})
 	c.saveRecord(s.scope, func() {
 		s.useStore(func(ctx context.Context, store objectstore.Store) error {
-			return archive.Create(ctx, store, created.ID, clusterID)
+			return archive.Create(ctx, store, id, clusterID)
 		},
 			func() { s.startChain(archive.Claim{}) })
 	})
