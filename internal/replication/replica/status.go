@@ -151,7 +151,9 @@ func (r *replica) publishState() {
 	r.publishedFollowers = r.publishedFollowers[:0]
 	if r.leadership != nil {
 		for _, f := range r.leadership.followers {
-			r.publishedFollowers = append(r.publishedFollowers, publishedFollower{f.Replica, f.match, r.isCaughtUp(f), r.isFollowerStalled(f), r.goneReplicas[f.ID], r.isSendSuppressed(f.ID)})
+			r.publishedFollowers = append(r.publishedFollowers, publishedFollower{
+				f.Replica, f.match, r.isCaughtUp(f), r.isFollowerStalled(f), r.goneReplicas[f.ID], r.isSendSuppressed(f.ID),
+			})
 		}
 	}
 }
