@@ -63,6 +63,7 @@ var flowRules = []struct {
 	{"S34 a repeat ends earlier reservations", "internal/kv/txn/TestRepeatEndsTheReservationOfADeadCoordinator", edit{"kv/txn/attempt_outcome.go", "a.endEarlierReservations()", ""}},
 	{"S34 standby orders are bounded", "internal/kv/mvcc/TestOrdersFailOnceEnoughOthersWaitForALockThatReservesNothing", edit{"kv/mvcc/standby_orders.go", "< unreservedUnits+spareStandbyCount", "< 1<<40"}},
 	{"S34 increments do not starve waiters", "internal/kv/shard/TestOverlappingIncrementsDoNotStarveARejection", edit{"kv/mvcc/stock_reserved.go", "command.QueuedAtSlot != 0", "false"}},
+	{"credits do not starve orders", "internal/kv/shard/TestOverlappingCreditsDoNotStarveADebit", edit{"kv/mvcc/starvation.go", "r.HoldsIncrements &&", "false &&"}},
 	{"S34 a failure settles stale locks", "internal/kv/shard/TestReservedFailureSettlesAnOrphanedLock", edit{"kv/shard/leader.go", "l.getQueue(row)", ""}},
 	{"S34 a return awaits its increments", returnTrace, edit{"kv/txn/attempt_outcome.go", "a.missingCommits++", ""}},
 	{"S34 so does its repeat", returnTrace, edit{"orders/write/returned_units.go", "len(lines) == 0", "true"}},

@@ -188,3 +188,26 @@ func TestQueueOfAContendedItemCountsAgainstTheWaitForIt(t *testing.T) {
 		})
 	}
 }
+
+// The credits always overlap, and cover a quarter of the orders.
+func TestOrdersAreAnsweredBesideSteadyCreditsOfTheirAccount(t *testing.T) {
+	const duration, creditCount, orderCount = 5 * time.Second, 5000, 10_000
+	runLongTrace(t, func(o *overload) {
+		o.SetNetworkConditions(simenv.NetworkConditions{MaxDelay: time.Millisecond})
+		callService(o, (*order.Service).CreateAccounts, &jorvikv1.CreateAccountsRequest{Accounts: []*jorvikv1.Account{{ShopperId: "empty"}}})
+		for index := range creditCount {
+			credit := &jorvikv1.AdjustBalanceRequest{RequestId: formatID("credit", index), ShopperId: "empty", Delta: 1}
+			o.After(duration*time.Duration(index)/creditCount, func() {
+				o.gateways[0].service.AdjustBalance(credit, func(_ *jorvikv1.AdjustBalanceResponse, err error) { require.NoError(o.t, err) })
+			})
+		}
+		orders := o.addStream(orderCount)
+		for index := range orderCount {
+			sentAt := duration * time.Duration(index) / orderCount
+			request := &jorvikv1.PlaceOrderRequest{OrderId: formatID("order", index), ShopperId: "empty", Amount: 2, Lines: newCartShape(1)(o)}
+			o.After(sentAt, func() { orders.sendOrder(request, sentAt) })
+		}
+		orders.requireUnaffected(0, 150*time.Millisecond)
+		require.Greater(o.t, orders.committedCount, creditCount/2*9/10)
+	})
+}

@@ -154,6 +154,9 @@ func (e *Evaluator) checkCounter(row *Row, request *kv.Lock) kv.Status {
 	case row.isBehindExclusiveChange(request):
 		pathGateAwaited.Record()
 		return MustWait
+	case row.isBehindStarvedDecrement(request):
+		pathIncrementHeld.Record()
+		return MustWait
 	case request.Kind == kv.SetGate && !row.counter.matchesGate(request.Expected):
 		return kv.StatusMismatch
 	case request.Kind == kv.AddUnbounded:
@@ -171,7 +174,7 @@ func (e *Evaluator) checkCounter(row *Row, request *kv.Lock) kv.Status {
 // mustYield reports whether command may wait only without other locks.
 func mustYield(row *Row, command *kv.Command) bool {
 	request := &command.Lock
-	return row.isBehindExclusiveChange(request) ||
+	return row.isBehindExclusiveChange(request) || row.isBehindStarvedDecrement(request) ||
 		hasOlderLock(row, request) && (command.Op == kv.OpPrewriteFast || !fitsBesideOlderLocks(row, request))
 }
 

@@ -15,6 +15,8 @@ type Row struct {
 	hasLatest bool
 	// IsLoadQueued belongs to the caller, which reads the row once for all the commands that wait for it.
 	IsLoadQueued bool
+	// HoldsIncrements belongs to the caller, which sets it once a waiter IsStarved.
+	HoldsIncrements bool
 	// lastEntryNumber is that of the leader's last entry that has written the key, counted from 1.
 	lastEntryNumber uint64
 	hash            uint64

@@ -28,6 +28,8 @@ type waitQueue struct {
 	// waiters are in priority order. A fence has priority zero, so it goes first.
 	waiters   []*request
 	isSettled bool
+	// starvedAtSlot is the last slot when row.HoldsIncrements was set.
+	starvedAtSlot kv.LockSlot
 	// rolledBack holds the start_ts of the rollbacks since the waiters were evaluated.
 	rolledBack map[keyspace.Timestamp]bool
 }
@@ -87,6 +89,22 @@ func (l *leader) updateExclusiveChangePriority(queue *waitQueue) {
 	}
 }
 
+// updateStarvation holds back the row's increments from when a waiter is starved until all decrements that waited then
+// have an answer, unless they wait for a stuck lock. It follows a whole pass over the waiters, so one drain answers all.
+func (l *leader) updateStarvation(queue *waitQueue) {
+	row := queue.row
+	wasHeld := row.HoldsIncrements
+	if !wasHeld {
+		queue.starvedAtSlot = l.evaluator.GetLastSlot()
+	}
+	row.HoldsIncrements = slices.ContainsFunc(queue.waiters, func(w *request) bool {
+		return wasHeld && w.Delta < 0 && w.QueuedAtSlot <= queue.starvedAtSlot || !wasHeld && row.IsStarved(&w.Command)
+	}) && !l.isStuck(row.OldestLock())
+	if wasHeld && !row.HoldsIncrements && len(queue.waiters) > 0 {
+		l.scheduleEvaluation(queue)
+	}
+}
+
 // removePrewrites drops the queued prewrites of an attempt that was rolled back, before any waiter is
 // evaluated. A pass over the queue for each of a burst of rollbacks would block the shard for seconds.
 func (l *leader) removePrewrites(row *mvcc.Row, startTS keyspace.Timestamp) {
@@ -141,6 +159,7 @@ func (l *leader) evaluateWaiters(queue *waitQueue) {
 	})
 	queue.rolledBack = nil
 	l.updateExclusiveChangePriority(queue)
+	l.updateStarvation(queue)
 }
 
 // pruneQueues drops expired waiters and reads, and empty queues.
@@ -151,6 +170,9 @@ func (l *leader) pruneQueues() {
 		queue.removeWaiters(func(w *request) bool { return l.now-w.receivedAt > waiterTimeout })
 		if len(queue.waiters) < waiterCount {
 			l.updateExclusiveChangePriority(queue)
+		}
+		if queue.row.HoldsIncrements {
+			l.updateStarvation(queue)
 		}
 		if len(queue.waiters) > 0 {
 			return false
