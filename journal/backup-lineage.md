@@ -64,4 +64,4 @@ In the simulation, `TestCopiesLeaveOneHistoryInTheBackup` runs a second cluster 
 | `TestStopOfABackupThatLacksChangesFails` | It expected exit status 0 from the second `stop`, which was the fault. |
 | `TestContinuousBackupToADirectory` | It pruned before the year 2100, and now prunes before the present. |
 | `TestStoppedBackupMakesNoRequest` | `status` now reads a stopped backup's destination. The test counts the requests before that call, and for another minute after it. |
-| `TestRestoresMatchTheRecordedSale` | It has more faults, so its seeds give other runs. It runs `backup start` after an accepted loss. |
+| `TestRestoresMatchTheRecordedSale` | It has more faults, so its seeds give other runs. It runs `backup start` after an accepted loss, and lets the blocked calls end before its `stop`. At seed 20209 one had made the `stop` fail, rightly, and the source had later rejections. |

@@ -197,7 +197,9 @@ func TestShardThatHasLostBackedUpChangesHaltsTheBackup(t *testing.T) {
 		f.RunFor(250 * time.Millisecond)
 		f.killServers()
 		stores := f.servers[0].Disk().ListFiles(dataDirectory + "/store/stores")
-		index := slices.IndexFunc(stores, func(name string) bool { return strings.HasPrefix(path.Base(path.Dir(name)), fmt.Sprint(keyspace.MetaShardID, "-")) })
+		index := slices.IndexFunc(stores, func(name string) bool {
+			return strings.HasPrefix(path.Base(path.Dir(name)), fmt.Sprint(keyspace.MetaShardID, "-"))
+		})
 		copied.servers[0].Disk().CopyFrom(path.Dir(stores[index]), f.servers[0].Disk(), path.Dir(stores[index]))
 		files := sale.destination.listNames(t, "changes")
 		copied.start()

@@ -22,7 +22,10 @@ import (
 	"github.com/jorvik-market/jorvik/test/sim/history"
 )
 
-const backupURL = "file:///backup"
+const (
+	backupURL          = "file:///backup"
+	maxBlockedDuration = 12 * time.Second
+)
 
 var errDestinationDown = errors.New("the destination is down")
 
@@ -91,7 +94,7 @@ func (d *destination) drawDelay(keyspace.Address) time.Duration {
 	if d.isBlocked == nil || !d.isBlocked() {
 		return 0
 	}
-	return time.Duration(d.random.Int64N(int64(12 * time.Second)))
+	return time.Duration(d.random.Int64N(int64(maxBlockedDuration)))
 }
 
 // blockingRuntime delays the background calls of the backup service, which are its reads of replicas and its requests.

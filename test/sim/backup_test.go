@@ -92,6 +92,7 @@ func runBackedUpSale(t *testing.T, seed uint64) *backedUpSale {
 		f.heal()
 		sale.destination.failureRate = 0
 		f.workload.waitForCalls()
+		f.RunFor(maxBlockedDuration) // A call that still blocks would make the stop fail, without the last rejections.
 		sale.recordEnd(f.workload)
 	})
 	require.NoError(t, err)
