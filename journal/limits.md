@@ -28,6 +28,8 @@ connection's half, so that work passes one at a time through the oversized grant
 | Work | Charge |
 |---|---|
 | The ledger copies of a release or a refund | Its call, from the request's lines |
+| Cancellations | 200 KiB for a single one. The large orders of a batch share half of its reservation, and wait for each other. |
+| The pages of a watch | Three times their keys and values |
 | Reads of the item cache for which no call waits | At most 10,000 |
 | Expiries | An eighth of the server's budget, and as much for retries, by each order's lines and size |
 | The JSON of many orders | None: it is written one order at a time |
@@ -41,7 +43,9 @@ One limit at the entry to `kv/txn` was not built. A transaction is complete by t
 - A writer with less than an equal share of the unary calls may exceed their limit by a quarter. A lone caller still gets all of it.
 - `MaxOutageWeight` now bounds the transactions that wait for a shard in an outage, as it does reads and lookups. The rest are refused after 0.2 s.
 - A light caller's transaction of more than eight keys needs one turn at each shard's window, not all of them open at once.
-- A loop's queues hold a second of its highest rate. Time bounds them on a slower loop: 1 s at a window, and 3 s in the inbox.
+- A loop's queues hold a second of its highest rate. Time bounds them on a slower loop: 1 s at a window, 2 s while the queues shrink, and 3 s in the inbox.
+- Large requests take turns to be decoded, caller by caller, after the work that has started. Their excess is refused undecoded.
+- Watches with a full window take at most a quarter of the pool. The others get a small one.
 
 ## 4. Nothing outlasts its cause
 
@@ -68,10 +72,12 @@ The store passes the cells that its filter drops to the scanner (`View.ScanBlock
 
 | Subject | State, and the next step |
 |---|---|
-| Expiry on busy servers (rule 3) | Open. Expiries fill only half of a window, on the servers' own coordinators. |
+| Expiry on busy servers (rule 3) | Open; [what was tried](bugs/bug-known-expiry-late-on-busy-servers.md). |
 | A new leader's first load (rule 6) | Open. It visits every order whose deadline is ahead, since a block has only an upper bound on its expiries. |
 | Scans for changes among rejections (rule 6) | Pages are bounded, but the whole listing reads every block with a recent fence. A block needs separate bounds for commits and fences, which is a new stored format. |
-| Cancellations of large carts (rule 2) | Each reserves 48 KiB, and can build about 200 KB (calculated). A batch should bound its open orders in bytes after their lookups, and queue the rest. |
+| Shares of the work pool (rule 3) | They are by connection, not by token. Beside 3,800 flooding connections, a light token still had 54 of 507 orders refused. |
+| Waits for the work pool (rule 3) | Waiters poll, so a new call can pass them, and one without a share waits for the oversized grant. Beside 100 catching-up watches, a live one was silent for up to 6 s. |
+| `restore` of unordered rows (rule 2) | Outside this design: `orders/restore` collects a run for each row. |
 | Servers under large releases (rule 2) | A leader bounds its unapplied bytes for each shard, not for the server. |
 | Orders behind waiting reads while all servers are down (rule 3) | Not reproduced on one machine. |
 | One seeded test of every kind of call on real processes; the whole sale at four times the capacity | Not written; not measured. |

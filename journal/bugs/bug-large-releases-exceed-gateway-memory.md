@@ -11,3 +11,7 @@
 **Test.** `TestReturnReservesItsLedgerCopies` in `gateway`.
 
 **Cost.** Fewer large releases run at once: about 25 at 256 MiB (calculated). The others wait.
+
+**The same mistake elsewhere.** The cancellation of the largest order builds 200 KiB, and had reserved 48 KiB. A single one now reserves that much. In a batch, the
+large ones share half of the reservation and wait for each other, and a finished order's record is dropped unless the reply has it
+(`TestBatchCancelsTheLargestOrdersWithinItsReservation` in `write`).

@@ -15,8 +15,12 @@ const (
 	keyQueueShare = 280 << 10
 	// contestedLaneKeys is what an overloading caller may queue at a window for which others wait too.
 	contestedLaneKeys = 8 * laneQuantum
+	// A transaction of up to maxNarrowKeyCount keys soon finds its few windows open, and never exceeds one.
+	maxNarrowKeyCount = 8
 	// A caller with more queued keys than maxLightCallerKeys must find all windows of a transaction open at once.
 	maxLightCallerKeys = 32 * laneQuantum
+	// The queues are draining if they are shorter than one or two drainSampleIntervals ago.
+	drainSampleInterval = burstTimeout / 4
 	// prefetchDistance is how far a queue looks ahead. Its transactions have long left the CPU cache.
 	prefetchDistance = 8
 
@@ -42,9 +46,9 @@ type Transaction interface {
 	// FindClosedWindow returns a Window that the transaction needs and that is not
 	// in StateOpen, or nil.
 	FindClosedWindow(Priority) *Window
-	// RecordTurn reports that the transaction has reached the head of the queue of an open Window. FindClosedWindow may then
-	// ignore that it is full again. Under an overload, many windows are hardly ever open at once.
-	RecordTurn(*Window)
+	// RecordTurn reports that the transaction has reached the head of a queue. FindClosedWindow may then ignore that
+	// a Window which is open now is full again. Under an overload, many windows are hardly ever open at once.
+	RecordTurn()
 	// GetCaller may return nil.
 	GetCaller() *Caller
 	// IsSheddable allows a refusal as soon as a needed Window is in an outage.
@@ -70,6 +74,9 @@ type Admission struct {
 	queuedCount     int
 	// callerKeyCounts has the queued keys of each caller that has any.
 	callerKeyCounts map[*Caller]int
+	// sampledKeyCounts has queuedKeyCounts of PriorityHigh at sampledAt, and at the sample before.
+	sampledKeyCounts [2]int
+	sampledAt        time.Duration
 	// sweptAt is when Poll last examined the first entry of every lane.
 	sweptAt time.Duration
 }
@@ -177,6 +184,9 @@ func (a *Admission) Poll(now time.Duration) {
 	if isSweepDue {
 		a.sweptAt = now
 	}
+	if now-a.sampledAt >= drainSampleInterval {
+		a.sampledKeyCounts, a.sampledAt = [2]int{a.queuedKeyCounts[PriorityHigh], a.sampledKeyCounts[0]}, now
+	}
 	for _, polled := range a.queues {
 		if !isSweepDue && polled.polledChangeCount == polled.window.changeCount {
 			continue
@@ -212,7 +222,7 @@ func (a *Admission) pollQueue(now time.Duration, q *queue) {
 			return
 		}
 		if state == StateOpen && a.keepsTurns(first) {
-			first.RecordTurn(q.window)
+			first.RecordTurn()
 		}
 		next := findQueue(now, first.Transaction, q.priority, q.window.MayExhaust)
 		if next == q.queueID {
@@ -225,7 +235,7 @@ func (a *Admission) pollQueue(now time.Duration, q *queue) {
 
 // keepsTurns bounds how far windows are exceeded. A whole backlog would otherwise pass each window at its first opening.
 func (a *Admission) keepsTurns(queued entry) bool {
-	return a.callerKeyCounts[queued.GetCaller()]-queued.keyCount <= maxLightCallerKeys
+	return queued.keyCount > maxNarrowKeyCount && a.callerKeyCounts[queued.GetCaller()]-queued.keyCount <= maxLightCallerKeys
 }
 
 // shouldShed takes a queue whose window is in an outage. Each waiter holds a call or a batch that work for other shards needs.
@@ -258,6 +268,10 @@ func (a *Admission) getTimeout(now time.Duration, queued entry, window *Window, 
 		return KeyHorizon
 	case state == StateStalled:
 		return stallTimeout
+	case priority == PriorityHigh && now-queued.submittedAt > burstTimeout && a.keepsTurns(queued): // It may wait at each of its windows.
+		return stallTimeout + burstTimeout
+	case priority == PriorityHigh && state != StateOverloaded && a.queuedKeyCounts[priority] < a.sampledKeyCounts[1]*15/16:
+		return 2 * burstTimeout // The queues are draining. Idle windows need time to grow, so a burst takes longer than the same steady load.
 	case priority == PriorityHigh || state == StateOverloaded:
 		return burstTimeout
 	case priority == PriorityLow:

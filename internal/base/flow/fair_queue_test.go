@@ -25,7 +25,7 @@ func (l *callerLoad) FindClosedWindow(priority Priority) *Window {
 
 func (l *callerLoad) GetCaller() *Caller { return &l.caller }
 func (*callerLoad) IsSheddable() bool    { return false }
-func (*callerLoad) RecordTurn(*Window)   {}
+func (*callerLoad) RecordTurn()          {}
 func (*callerLoad) Prefetch()            {}
 func (*callerLoad) HasFailed() bool      { return false }
 func (l *callerLoad) Refuse(State)       { l.refusedCount++ }

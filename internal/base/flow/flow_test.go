@@ -70,7 +70,7 @@ func (*request) IsSheddable() bool { return false }
 
 func (*request) Prefetch() {}
 
-func (*request) RecordTurn(*Window) {}
+func (*request) RecordTurn() {}
 
 func (r *request) HasFailed() bool { return r.hasFailed }
 
@@ -374,4 +374,23 @@ func TestBurstOfASecondAtTheHighestRateQueues(t *testing.T) {
 	require.Zero(t, submitted.refusedCount)
 	inbox.Reserve(nil, keysPerSecond)
 	require.Equal(t, StateOpen, inbox.GetState())
+}
+
+func TestQueueThatIsDrainingOutlastsTheBurstTimeout(t *testing.T) {
+	const countPerStep, stepsPerSecond = 10, int(time.Second / PollInterval)
+	for tenths, isRefused := range map[int]bool{13: false, 25: true} {
+		var now time.Duration
+		admission, window := Admission{Timeout: TransactionTimeout}, &Window{Floor: countPerStep}
+		submitted := &request{window: window, now: &now}
+		for range countPerStep * stepsPerSecond * tenths / 10 {
+			admission.Submit(now, submitted, 4, PriorityHigh)
+		}
+		for admission.GetQueuedCount() > 0 {
+			now += PollInterval
+			window.ReleaseUnits(now, window.openCount, false)
+			admission.Poll(now)
+		}
+		require.Equal(t, isRefused, submitted.refusedCount > 0, "a burst of %d tenths of a second", tenths)
+		require.LessOrEqual(t, now, 2*burstTimeout+PollInterval)
+	}
 }

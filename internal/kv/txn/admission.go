@@ -86,17 +86,13 @@ func (w *worker) submit(transactions []transaction, enqueuedAt time.Duration) {
 }
 
 func (w *worker) admit(t *transaction, enqueuedAt time.Duration) {
-	priority := flow.PriorityHigh
-	if t.Class.isBulk() {
-		priority = flow.PriorityLow
-	}
 	t.worker, t.submittedAt, t.timedUntil = w, w.now, getStageTick(min(enqueuedAt, w.now))
 	t.timeStage(StageInbox, noKey)
 	if w.now-enqueuedAt > flow.InboxTimeout {
 		t.Refuse(flow.StateOverloaded)
 		return
 	}
-	w.queues.Submit(w.now, t, len(t.keys), priority)
+	w.queues.Submit(w.now, t, len(t.keys), t.getPriority())
 }
 
 func (w *worker) admitScan(read *snapshotRead, done func(ReadResult)) {
@@ -197,16 +193,20 @@ func (t *transaction) findKeyWindow(index int) *flow.Window {
 	return t.worker.router.FindKeyWindow(t.getKey(index))
 }
 
-// RecordTurn implements flow.Transaction. A usual order soon finds its few windows open, and never exceeds one.
-func (t *transaction) RecordTurn(window *flow.Window) {
-	if len(t.keys) <= 2*inlineKeyCount {
-		return
-	}
+// RecordTurn implements flow.Transaction.
+func (t *transaction) RecordTurn() {
 	for i := range t.keys {
-		if t.worker.router.GetShardWindow(t.keys[i].position) == window {
+		if t.worker.router.GetShardWindow(t.keys[i].position).GetState(t.worker.now, t.getPriority()) == flow.StateOpen {
 			t.keys[i].hasHadTurn = true
 		}
 	}
+}
+
+func (t *transaction) getPriority() flow.Priority {
+	if t.Class.isBulk() {
+		return flow.PriorityLow
+	}
+	return flow.PriorityHigh
 }
 
 // GetCaller implements flow.Transaction.

@@ -4,13 +4,10 @@ import (
 	"math"
 
 	"github.com/jorvik-market/jorvik/internal/kv"
-	"github.com/jorvik-market/jorvik/internal/orders/schema"
+	"github.com/jorvik-market/jorvik/internal/orders/rules"
 )
 
 const (
-	// These estimate the memory of an expiry in bytes, on its coordinator and in its locks. A line has up to two mutations.
-	// A byte of the record is read, compared, written to the order and its hold, and repeated in the keys of its line.
-	orderCost, lineCost, recordByteCost = 512, 1024, 6
 	// costUnit lets one byte hold the cost of the largest order.
 	costUnit = 1 << 10
 	// A server's first tries may use 1/memoryShare of its memory budget, and so may its retries.
@@ -21,8 +18,7 @@ const (
 
 // appendQueueKey appends the form in which the order of row is queued: its key, and a byte with the cost of its expiry.
 func appendQueueKey(buffer []byte, row kv.Row) []byte {
-	lineCount, size := schema.MeasureContents(row.Value)
-	unitCount := (orderCost + lineCost*lineCount + recordByteCost*size + costUnit - 1) / costUnit
+	unitCount := (rules.EstimateTransitionCost(row.Value) + costUnit - 1) / costUnit
 	return append(append(buffer, row.Key...), byte(min(unitCount, math.MaxUint8)))
 }
 

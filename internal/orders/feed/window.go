@@ -9,6 +9,8 @@ const (
 	// MinWindowBytes and MaxWindowBytes bound the keys and values that a watch has requested and not yet sent.
 	MinWindowBytes = 4 << 20
 	MaxWindowBytes = 32 << 20
+	// SmallWindowBytes replaces MinWindowBytes while a gateway has no memory for that.
+	SmallWindowBytes = 8 * minPageBytes
 	// A page is at least the size of the largest order, by which a shard may exceed a byte limit.
 	minPageBytes = 16 << 10
 	// The row limit of an urgent scan counts against flow.MaxReadKeys, so it follows the rate of changes.
@@ -46,6 +48,15 @@ func (w *OrderWatch) ResizeWindow(canGrow func(size int) bool) int {
 	}
 	w.window.isTooSmall = false
 	return w.window.size
+}
+
+// SetSmallWindow selects SmallWindowBytes, or at least MinWindowBytes. Only a watch that holds no rows may get a smaller window.
+func (w *OrderWatch) SetSmallWindow(isSmall bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.window.size = max(w.window.size, MinWindowBytes); isSmall {
+		w.window.size = SmallWindowBytes
+	}
 }
 
 // pageSizer chooses limits with which one scan usually reads a whole range, so that a pass takes one round trip.

@@ -35,6 +35,7 @@ const (
 	PhaseOpen      = restore.PhaseOpen
 
 	MaxBatchConcurrency   = write.MaxBatchConcurrency
+	MaxCancellationCost   = write.MaxCancellationCost
 	MaxGRPCReplySize      = write.MaxGRPCReplySize
 	MaxWatchResponseBytes = feed.MaxWatchResponseBytes
 	MinWatchWindowBytes   = feed.MinWindowBytes

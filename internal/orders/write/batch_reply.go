@@ -143,6 +143,9 @@ func (r *BatchReply) admitChange(index int, result *transitionResult, held *jorv
 
 func (r *BatchReply) setResult(index int, result *transitionResult) {
 	slot := &r.slots[index]
+	if !r.includesOrders {
+		result.record = "" // The call has reserved memory only for the records of the orders in progress.
+	}
 	if slot.result, slot.hasSucceeded = result, result.err == nil; result.changeTS != 0 && !result.isCapturedLate {
 		return // admitChange has reserved it.
 	}

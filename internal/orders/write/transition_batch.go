@@ -2,6 +2,7 @@ package write
 
 import (
 	"cmp"
+	"errors"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -9,6 +10,7 @@ import (
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/kv/txn"
 	"github.com/jorvik-market/jorvik/internal/orders/apierror"
+	"github.com/jorvik-market/jorvik/internal/orders/rules"
 	"github.com/jorvik-market/jorvik/internal/orders/schema"
 )
 
@@ -47,6 +49,7 @@ type BatchRequest interface {
 type transitionBatch struct {
 	transitionCall
 	reply *BatchReply
+	large largeCancellations
 	// indexes is the order in which the orders start.
 	indexes       []int
 	deadline      time.Duration
@@ -71,8 +74,9 @@ func (b Batches) run(request BatchRequest, target jorvikv1.OrderState, done func
 	}
 	batch.transitionCall = transitionCall{
 		writer: w, orderIDs: orderIDs, target: target, class: txn.ClassBatched,
-		admit: batch.reply.admitChange, finish: batch.finishOrder,
+		admit: batch.admitOrder, finish: batch.finishOrder,
 	}
+	batch.large.freeCost = usualCancellationCost * int64(min(len(orderIDs), MaxBatchConcurrency))
 	batch.startOrders(batch.indexes[:min(len(orderIDs), MaxBatchConcurrency)])
 }
 
@@ -87,8 +91,24 @@ func (b *transitionBatch) startOrders(indexes []int) {
 	}
 }
 
+func (b *transitionBatch) admitOrder(index int, result *transitionResult, held *jorvikv1.Order) error {
+	if b.target == schema.StateCancelled && len(held.Lines) > 1 {
+		if err := b.large.admit(index, rules.EstimateTransitionCost([]byte(result.record))); err != nil {
+			return err
+		}
+	}
+	return b.reply.admitChange(index, result, held)
+}
+
 func (b *transitionBatch) finishOrder(index int, result *transitionResult) {
-	b.reply.setResult(index, result)
+	if errors.Is(result.err, errPostponed) {
+		return
+	}
+	if b.reply.setResult(index, result); b.target == schema.StateCancelled {
+		if resumedIndexes := b.large.release(index); len(resumedIndexes) > 0 {
+			b.startOrders(resumedIndexes)
+		}
+	}
 	finishedCount := int(b.finishedCount.Add(1))
 	switch end := MaxBatchConcurrency + finishedCount; {
 	case finishedCount == len(b.indexes):

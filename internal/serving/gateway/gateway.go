@@ -93,7 +93,7 @@ type Gateway struct {
 	// reachedAt is the time of the last successful probe of the cluster.
 	reachedAt atomic.Pointer[time.Time]
 
-	pageRows, writtenRows *semaphore.Weighted
+	pageRows, writtenRows, watchWindows *semaphore.Weighted
 	// isClosing is set by Close, and policy.Draining is done Config.DrainDelay later.
 	isClosing  atomic.Bool
 	startDrain context.CancelFunc
@@ -109,6 +109,7 @@ func Start(config Config) *Gateway {
 	g := &Gateway{
 		config: config, budget: resources, traffic: traffic.NewRecorder(),
 		pageRows: semaphore.NewWeighted(resources.Limits.PageRowCount), writtenRows: semaphore.NewWeighted(resources.Limits.WrittenRowCount),
+		watchWindows: semaphore.NewWeighted(resources.Limits.WatchWindowCount),
 	}
 	g.policy = &admission.Policy{
 		Authenticator: config.Authenticator, Budget: resources, GracePeriod: defaultGracePeriod, MaxConnectionAge: config.MaxConnectionAge,

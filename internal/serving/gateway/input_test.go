@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"path/filepath"
 	"strings"
@@ -48,4 +49,19 @@ func TestConcurrentLargeBodiesOfOneHTTP2ConnectionAreAllRead(t *testing.T) {
 		})
 	}
 	calls.Wait()
+}
+
+func TestEstablishedConnectionOutlastsAPoolWithoutRoomForHeaders(t *testing.T) {
+	f := startSmallFixture(t)
+	request := fmt.Sprintf("POST /v1/orders HTTP/1.1\r\nHost: localhost\r\nPadding: %s\r\nContent-Length: %d\r\n\r\n%s", strings.Repeat("a", 8<<10), len(orderJSON), orderJSON)
+	connection := f.sendRawHTTP(request)
+	require.Equal(t, http.StatusOK, readStatusCode(t, connection))
+	filler := &budget.Reservation{Budget: f.gateway.budget.Memory.OpenConnectionBudget(nil)}
+	filler.ForceGrowth(f.gateway.budget.Memory.Capacity * 9 / 10)
+	defer filler.Release()
+	for range 3 {
+		_, err := io.WriteString(connection, request)
+		require.NoError(t, err)
+		require.Equal(t, http.StatusOK, readStatusCode(t, connection))
+	}
 }

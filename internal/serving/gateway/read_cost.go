@@ -15,15 +15,16 @@ func estimateReadCost[Request any](request Request) int64 {
 	switch request := any(request).(type) {
 	case *jorvikv1.PlaceOrderRequest, *jorvikv1.BatchPlaceOrdersRequest:
 		return 0
-	case *jorvikv1.GetOrderRequest, *jorvikv1.CaptureOrderRequest, *jorvikv1.CancelOrderRequest, *jorvikv1.ExtendHoldRequest:
+	case *jorvikv1.GetOrderRequest, *jorvikv1.CaptureOrderRequest, *jorvikv1.ExtendHoldRequest:
 		return budget.StoredOrderCost
+	case *jorvikv1.CancelOrderRequest:
+		return order.MaxCancellationCost
+	case *jorvikv1.BatchCancelOrdersRequest:
+		return order.MaxCancellationCost + estimateBatchCost(request)
 	case jorvikv1.ReturnRequest:
 		return budget.StoredOrderCost + estimateLedgerCost(request.GetReturnedLines())
 	case order.BatchRequest:
-		if request.GetIncludeOrders() {
-			return budget.StoredOrderCost * int64(len(request.GetOrderIds()))
-		}
-		return budget.StoredOrderCost * int64(min(len(request.GetOrderIds()), order.MaxBatchConcurrency))
+		return estimateBatchCost(request)
 	case *jorvikv1.ReadSnapshotRequest:
 		return budget.StoredOrderCost * int64(len(request.OrderIds))
 	case *jorvikv1.ListOrdersRequest:
@@ -38,14 +39,21 @@ func estimateReadCost[Request any](request Request) int64 {
 		return budget.ScanCost + min(budget.StoredOrderCost*getPageSize(request), budget.MaxPageCost)
 	case *jorvikv1.GetSaleSummaryRequest:
 		return budget.MaxPageCost
-	case *jorvikv1.WatchOrdersRequest:
-		return budget.ScanCost + budget.WatchResponseCost
+	case *watchWindow:
+		return request.estimateReadCost()
 	case interface{ GetPageSize() int32 }:
 		return budget.ScanCost + budget.RowCost/2*getPageSize(request)
 	case *jorvikv1.GetStatusRequest:
 		return budget.ReportCost
 	}
 	return 0
+}
+
+func estimateBatchCost(request order.BatchRequest) int64 {
+	if request.GetIncludeOrders() {
+		return budget.StoredOrderCost * int64(len(request.GetOrderIds()))
+	}
+	return budget.StoredOrderCost * int64(min(len(request.GetOrderIds()), order.MaxBatchConcurrency))
 }
 
 // estimateLedgerCost is for the entry of a release or a refund. It has every line, and is copied for each item, the order and the shopper.

@@ -38,14 +38,15 @@ func (g *Gateway) watchOrders(ctx context.Context, request *jorvikv1.WatchOrders
 	progress := traffic.OpenFeed(request.AfterTs)
 	defer progress.Close()
 	memory := budget.GetCall(ctx)
-	callCost := memory.FixedCost
-	readNext := func(_ *jorvikv1.WatchOrdersRequest, done func(*jorvikv1.WatchOrdersResponse, error)) {
+	callCost, window := memory.FixedCost, &watchWindow{gateway: g, watch: watch}
+	defer window.releaseSlot()
+	readNext := func(_ *watchWindow, done func(*jorvikv1.WatchOrdersResponse, error)) {
 		watch.ReadNext(done)
 	}
 	for cursor := request.AfterTs; ; {
 		// runMethod reserves the window before ReadNext fills it.
-		memory.FixedCost = callCost + budget.EstimateWatchWindowCost(watch.ResizeWindow(g.budget.Memory.CanGrowWatchWindow))
-		response, err := runMethod(ctx, g, readNext, request)
+		memory.FixedCost = callCost + window.resize()
+		response, err := runMethod(ctx, g, readNext, window)
 		if err != nil {
 			return err
 		}
@@ -56,9 +57,7 @@ func (g *Gateway) watchOrders(ctx context.Context, request *jorvikv1.WatchOrders
 		}
 		response.ResolvedTs = g.phase.roundEmptyCursor(response.ResolvedTs, cursor)
 		watch.LowerCursor(response.ResolvedTs)
-		if memory.RetainedCost = 0; !watch.IsIdle() {
-			memory.RetainedCost = budget.ScanCost
-		}
+		memory.RetainedCost = window.finishRead()
 		cursor = response.ResolvedTs // The response is garbage once send has encoded it.
 		if err := send(response); err != nil {
 			return err

@@ -39,7 +39,7 @@ type ConnectionLimiter struct {
 // AdmitConnection charges socket until the result is closed.
 func (l *ConnectionLimiter) AdmitConnection(socket net.Conn) *Connection {
 	c := &Connection{Conn: socket, limiter: l, AcceptedAt: time.Now()}
-	c.caller.others = &l.callers.protected
+	c.caller.others, c.caller.decoderSlots = &l.callers.protected, newDecoderSlots()
 	c.Budget = l.memory.OpenConnectionBudget(func() {
 		c.IsEvicted.Store(true)
 		_ = socket.Close()

@@ -35,14 +35,12 @@ const (
 	ReportCost = 1 << 20
 )
 
-// EstimateWatchWindowCost is what a watch's window costs beyond ScanCost. A short row takes twice its key and value.
-func EstimateWatchWindowCost(windowSize int) int64 {
-	return 2 * int64(windowSize-order.MinWatchWindowBytes)
-}
+// EstimateWatchWindowCost covers the keys and values of a watch's window, the unused ends of their messages, and their rows.
+func EstimateWatchWindowCost(windowSize int) int64 { return 3 * int64(windowSize) }
 
 // CanGrowWatchWindow lets a watch have a sixteenth of the pool, and only while half of the pool is free.
 func (p *Pool) CanGrowWatchWindow(windowSize int) bool {
-	cost := EstimateWatchWindowCost(windowSize)
+	cost := EstimateWatchWindowCost(windowSize - order.MinWatchWindowBytes)
 	return cost <= p.Capacity/16 && p.usedBytes.Load()+cost <= p.Capacity/2
 }
 

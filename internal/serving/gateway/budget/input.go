@@ -79,7 +79,8 @@ func (r *Reservation) TryReserveMessage(baseCost, size int64) bool {
 func (r *Reservation) ReserveInput(ctx context.Context, size int64, timeouts InputTimeouts) error {
 	pool, startedAt, growth := r.Budget.pool, time.Now(), size-r.getInputSize()
 	progressAt, seenCount := startedAt, int64(0)
-	for delay := minRetryDelay; !r.TryReserveInput(size); delay = min(2*delay, maxRetryDelay) {
+	defer pool.addPoller()()
+	for delay := minRetryDelay; !r.TryReserveInput(size); delay = pool.getNextDelay(delay) {
 		_, incompleteBytes, completedCount := pool.input.getState()
 		now := time.Now()
 		if completedCount != seenCount || incompleteBytes+growth <= pool.getInputLimit(r.Class) {

@@ -2,6 +2,7 @@ package budget
 
 import (
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/orders/order"
 	"github.com/jorvik-market/jorvik/internal/serving/process"
 )
 
@@ -23,6 +24,8 @@ type Limits struct {
 	// progress. Further calls wait, rather than overflow the coordinator's queues
 	// and fail halfway.
 	PageRowCount, WrittenRowCount int64
+	// WatchWindowCount watches of orders may have a full window, which together take a quarter of PoolCapacity. The others have a small one.
+	WatchWindowCount int64
 	// PoolCapacity leaves the other half of the budget to garbage and the runtime.
 	PoolCapacity int64
 	// WindowSize is what a gRPC stream can receive unasked, and is reserved for it. The most
@@ -36,12 +39,13 @@ func ComputeLimits(memoryBudget process.ByteSize) Limits {
 		return maxLimit * int64(min(memoryBudget, MaxScaledMemory)) / int64(MaxScaledMemory)
 	}
 	return Limits{
-		ConnectionCount: scale(16_384),
-		StreamCount:     scale(4_096),
-		CallCount:       scale(65_536),
-		PageRowCount:    scale(320_000),
-		WrittenRowCount: max(scale(60_000), jorvikv1.MaxBatchSize),
-		PoolCapacity:    int64(memoryBudget / 2),
-		WindowSize:      min(max(minWindowSize*int64(memoryBudget/MaxScaledMemory), minWindowSize), MaxWindowSize),
+		ConnectionCount:  scale(16_384),
+		StreamCount:      scale(4_096),
+		CallCount:        scale(65_536),
+		PageRowCount:     scale(320_000),
+		WrittenRowCount:  max(scale(60_000), jorvikv1.MaxBatchSize),
+		WatchWindowCount: int64(memoryBudget/8) / EstimateWatchWindowCost(order.MinWatchWindowBytes),
+		PoolCapacity:     int64(memoryBudget / 2),
+		WindowSize:       min(max(minWindowSize*int64(memoryBudget/MaxScaledMemory), minWindowSize), MaxWindowSize),
 	}
 }

@@ -30,6 +30,8 @@ const (
 	pageWaiterShare = 64
 
 	minRetryDelay, maxRetryDelay = time.Millisecond, 32 * time.Millisecond
+	// Each waiter's delay is at least retryDelayPerWaiter for each of them, so thousands of connections poll no more than a hundred do.
+	retryDelayPerWaiter = 200 * time.Microsecond
 )
 
 // ErrNoMemory refuses a request that its connection's share cannot hold.
@@ -51,7 +53,8 @@ type Pool struct {
 	input               inputPool
 	// isExhausted is set by a denied request, and hasClosedDenial by the end of its connection. evictStalled clears both.
 	isExhausted, hasClosedDenial atomic.Bool
-	tickCount                    atomic.Int64
+	tickCount, pollerCount       atomic.Int64
+	decoderSlots                 *semaphore.Weighted
 
 	mutex   sync.Mutex
 	budgets map[*ConnectionBudget]struct{}
@@ -59,7 +62,7 @@ type Pool struct {
 
 // NewPool returns an empty pool of capacity bytes.
 func NewPool(capacity int64) *Pool {
-	return &Pool{Capacity: capacity, budgets: map[*ConnectionBudget]struct{}{}}
+	return &Pool{Capacity: capacity, budgets: map[*ConnectionBudget]struct{}{}, decoderSlots: newDecoderSlots()}
 }
 
 // Usage is the state of a pool at one moment.
@@ -295,7 +298,8 @@ func (r *Reservation) Resize(ctx context.Context, size int64, timeout time.Durat
 	if turn.Acquire(ctx, 1) == nil {
 		defer turn.Release(1)
 		defer r.Budget.pool.oversizedGrantQueue.addWaiter(r)()
-		for delay := minRetryDelay; ctx.Err() == nil; delay = min(2*delay, maxRetryDelay) {
+		defer r.Budget.pool.addPoller()()
+		for delay := minRetryDelay; ctx.Err() == nil; delay = r.Budget.pool.getNextDelay(delay) {
 			if r.TryResize(size) {
 				return nil
 			}
@@ -307,11 +311,25 @@ func (r *Reservation) Resize(ctx context.Context, size int64, timeout time.Durat
 			time.Sleep(delay)
 		}
 	}
+	return getWaitError(ctx)
+}
+
+// getWaitError takes the context of a wait that has ended without a grant.
+func getWaitError(ctx context.Context) error {
 	if cause := context.Cause(ctx); status.Code(cause) == codes.ResourceExhausted {
 		refusedCalls.Inc()
 		return cause
 	}
 	return status.FromContextError(ctx.Err()).Err()
+}
+
+func (p *Pool) addPoller() (remove func()) {
+	p.pollerCount.Add(1)
+	return func() { p.pollerCount.Add(-1) }
+}
+
+func (p *Pool) getNextDelay(delay time.Duration) time.Duration {
+	return max(min(2*delay, maxRetryDelay), time.Duration(p.pollerCount.Load())*retryDelayPerWaiter)
 }
 
 // ForceGrowth charges memory that exists already, or that another reservation covers.

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -23,6 +24,8 @@ type Caller struct {
 	others        *protectedOrders
 	// callCount is the caller's part of Budget.CallCount.
 	callCount atomic.Int64
+	// decoderSlots bounds the caller's requests that hold or wait for the pool's.
+	decoderSlots *semaphore.Weighted
 
 	mutex sync.Mutex
 	// attempts is nil until the token has had a maximum rate. It holds one second of that rate.
@@ -39,7 +42,7 @@ type callerTable struct {
 func (t *callerTable) getCaller(authenticator *security.Authenticator, token security.TokenID) *Caller {
 	caller, exists := t.callers.Load(token)
 	if !exists {
-		caller, _ = t.callers.LoadOrStore(token, &Caller{authenticator: authenticator, token: token, others: &t.protected})
+		caller, _ = t.callers.LoadOrStore(token, &Caller{authenticator: authenticator, token: token, others: &t.protected, decoderSlots: newDecoderSlots()})
 	}
 	return caller.(*Caller)
 }

@@ -229,6 +229,11 @@ func (c *call) RecvMsg(request any) error {
 			return err
 		}
 	}
+	finishDecoding, err := c.memory.BeginDecoding(size)
+	if err != nil {
+		return err
+	}
+	defer finishDecoding()
 	return convertDecodingError(jorvikv1.Codec{}.Unmarshal(mem.BufferSlice{message}, request))
 }
 

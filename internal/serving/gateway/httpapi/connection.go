@@ -45,7 +45,7 @@ type connection struct {
 	*budget.Connection
 	// headerSize counts the bytes that were read while requestCount was 0.
 	headerSize, requestCount atomic.Int64
-	isHTTP2                  atomic.Bool
+	isHTTP2, hasServed       atomic.Bool
 	// unfinishedRequest is the HTTP/1 request that net/http still holds. Only the connection's goroutine uses it.
 	unfinishedRequest *requestMemory
 }
@@ -96,7 +96,9 @@ func (c *connection) chargeHeader(readSize int) error {
 	if c.isHTTP2.Load() {
 		size = min(size, maxHTTP2HeaderSize)
 	}
-	if !c.Input.TryResize(HTTPHeaderByteCost * size) {
+	// The count includes the start of a body, which a busy pool has no room for at this cost. A writer's connection must outlast that.
+	isEstablished := c.hasServed.Load() && c.GetClass() == budget.ClassWriter
+	if cost := HTTPHeaderByteCost * size; !c.Input.TryResize(cost) && (!isEstablished || !c.Input.TryReserveInput(cost)) {
 		if size > firstHTTPReadSize {
 			return budget.ErrNoMemory
 		}
@@ -109,6 +111,7 @@ func (c *connection) chargeHeader(readSize int) error {
 // beginRequest increments requestCount, which the caller decrements later.
 func (c *connection) beginRequest() (requestCount int64) {
 	requestCount = c.requestCount.Add(1)
+	c.hasServed.Store(true)
 	if c.headerSize.Swap(0) > usualHTTPHeaderSize {
 		c.Input.Release()
 	}

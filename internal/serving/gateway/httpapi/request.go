@@ -204,5 +204,6 @@ func readBodyPart(r *http.Request, reader io.Reader, prefix []byte, size int) ([
 // bufferedBody hands strictJSON the result of readBody without a copy.
 type bufferedBody struct {
 	io.ReadCloser
-	data []byte
+	data           []byte
+	finishDecoding func()
 }

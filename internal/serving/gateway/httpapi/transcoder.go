@@ -86,12 +86,26 @@ func (s *Server) serveCall(w http.ResponseWriter, r *http.Request, transcoder ht
 	case isSmallPlacement(r):
 		s.servePlacement(w, r, body)
 	default:
-		r.Body = bufferedBody{http.NoBody, body}
-		result := callResult{writer: w}
-		transcoder.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callResultKey{}, &result)))
-		if result.method != "" {
-			budget.GetCall(r.Context()).CountCall(result.method, result.code)
-		}
+		transcodeCall(w, r, transcoder, body)
+	}
+}
+
+func transcodeCall(w http.ResponseWriter, r *http.Request, transcoder http.Handler, body []byte) {
+	call := budget.GetCall(r.Context())
+	if r.Method != http.MethodPost { // Only a POST decodes its body, and so returns its slot early.
+		body = nil
+	}
+	finishDecoding, err := call.BeginDecoding(len(body))
+	if err != nil {
+		writeCallError(w, err)
+		return
+	}
+	defer finishDecoding()
+	r.Body = bufferedBody{http.NoBody, body, finishDecoding}
+	result := callResult{writer: w}
+	transcoder.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callResultKey{}, &result)))
+	if result.method != "" {
+		call.CountCall(result.method, result.code)
 	}
 }
 
@@ -122,15 +136,20 @@ type strictJSON struct {
 
 func (m *strictJSON) NewDecoder(body io.Reader) runtime.Decoder {
 	return runtime.DecoderFunc(func(message any) error {
-		data := body.(bufferedBody).data
-		if len(data) == 0 {
-			return nil
-		}
-		if batch, isBatch := message.(*jorvikv1.BatchPlaceOrdersRequest); isBatch && decodePlainBatch(string(data), batch) {
-			return nil
-		}
-		return decodeRequestJSON(data, message.(proto.Message))
+		buffered := body.(bufferedBody)
+		defer buffered.finishDecoding()
+		return decodeBody(buffered.data, message.(proto.Message))
 	})
+}
+
+func decodeBody(data []byte, message proto.Message) error {
+	if len(data) == 0 {
+		return nil
+	}
+	if batch, isBatch := message.(*jorvikv1.BatchPlaceOrdersRequest); isBatch && decodePlainBatch(string(data), batch) {
+		return nil
+	}
+	return decodeRequestJSON(data, message)
 }
 
 func (m *strictJSON) Marshal(message any) ([]byte, error) {
