@@ -37,7 +37,7 @@ func TestConcurrentLargeBodiesOfOneHTTP2ConnectionAreAllRead(t *testing.T) {
 	client := http.Client{Transport: &http.Transport{TLSClientConfig: clientTLS, ForceAttemptHTTP2: true, MaxConnsPerHost: 1}}
 	defer client.CloseIdleConnections()
 
-	url, body := fmt.Sprintf("https://%s/v1/orders:batchPlace", g.config.HTTPListener.Addr()), strings.Repeat(" ", bodySize)+"?"
+	url, body := fmt.Sprintf("https://%s/v1/orders:batchPlace", g.config.HTTPListener.Addr()), "?"+strings.Repeat(" ", bodySize)
 	var calls sync.WaitGroup
 	for range callCount {
 		calls.Go(func() {
