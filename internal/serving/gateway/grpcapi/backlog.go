@@ -29,13 +29,13 @@ func (c *connection) fillBacklog(write context.Context) {
 	c.Backlog.BeginClientWait()
 	defer c.Backlog.EndClientWait()
 	// gRPC sets no deadline after its handshake. This fails only on a closed socket.
-	defer func() { _ = c.Conn.SetReadDeadline(time.Time{}) }()
+	defer func() { _ = c.SetReadDeadline(time.Time{}) }()
 	for write.Err() == nil && c.GetAnonymousEntry() == nil {
 		if last := len(c.backlog) - 1; (last < 0 || len(c.backlog[last]) == cap(c.backlog[last])) && !c.growBacklog(write) {
 			break
 		}
 		chunk := &c.backlog[len(c.backlog)-1]
-		_ = c.Conn.SetReadDeadline(time.Now().Add(backlogPollInterval))
+		_ = c.SetReadDeadline(time.Now().Add(backlogPollInterval))
 		count, err := c.Conn.Read((*chunk)[len(*chunk):cap(*chunk)])
 		if *chunk = (*chunk)[:len(*chunk)+count]; err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 			break // The read after the backlog fails too.
