@@ -21,7 +21,7 @@ func TestStatusListsNodesAndShards(t *testing.T) {
 	f := startGateway(t, startCluster(t, 3), func(*Config) {})
 	response := callOK(f, f.GetStatus, &jorvikv1.GetStatusRequest{})
 	require.Len(t, response.Nodes, 3)
-	require.Equal(t, []uint32{4, 4, 4}, []uint32{response.ClusterVersion, response.GatewayVersion, response.Nodes[0].Version})
+	require.Equal(t, []uint32{5, 5, 5}, []uint32{response.ClusterVersion, response.GatewayVersion, response.Nodes[0].Version})
 	require.Empty(t, response.UpgradeBlockers)
 	require.Contains(t, f.gateway.config.Seeds, keyspace.Address(response.MetaLeader))
 	for _, shard := range response.Shards {
