@@ -23,12 +23,13 @@ func newLampOrder(orderID string, shopperIndex int) *jorvikv1.PlaceOrderRequest 
 
 // runLastUnitsTrace runs trace on two gateways, once the orders "sold" have left stock units of a lamp. A rug has none.
 func runLastUnitsTrace(t *testing.T, stock int64, trace func(*overload)) {
-	const seedCount = 5
+	const seedCount, surplus = 5, 10_000 // The surplus keeps the item's leader from remembering the first orders.
 	runOverloadOnSeeds(t, seedCount, 3, 2, time.Microsecond, func(o *overload) {
 		o.SetNetworkConditions(simenv.NetworkConditions{MaxDelay: time.Millisecond})
-		items := []*jorvikv1.Item{{ItemId: "lamp", Stock: soldCount + stock}, {ItemId: "rug"}}
+		items := []*jorvikv1.Item{{ItemId: "lamp", Stock: soldCount + stock + surplus}, {ItemId: "rug"}}
 		callService(o, (*order.Service).CreateItems, &jorvikv1.CreateItemsRequest{Items: items})
 		o.requireCommits("sold", soldCount, false)
+		callService(o, (*order.Service).AdjustStock, &jorvikv1.AdjustStockRequest{RequestId: "surplus", ItemId: "lamp", Delta: -surplus})
 		o.RunFor(time.Second)
 		trace(o)
 	})

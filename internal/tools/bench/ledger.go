@@ -50,8 +50,6 @@ type itemLedger struct {
 	returnsSent         atomic.Int64 // By restocks and cancellations that were sent, and by sold orders that may expire.
 	returnsAcknowledged atomic.Int64
 	restocked           atomic.Int64
-	// resent counts the further sends of an order, each of which may lock its units beside the first.
-	resent atomic.Int64
 
 	// stockLimit is one less than the smallest quantity that was answered "sold out".
 	stockLimit atomic.Int64
@@ -61,8 +59,10 @@ type itemLedger struct {
 	lastRejectionMs atomic.Int64 // See StockReport.
 	// emptyUntilMs is 1 plus the latest due time in history.SoldOuts of an order for one unit, or 0.
 	emptyUntilMs atomic.Int64
-	mutex        sync.Mutex // Guards history.
-	history      itemHistory
+	// reservedUntilMs is the same for history.Reserved.
+	reservedUntilMs atomic.Int64
+	mutex           sync.Mutex // Guards history.
+	history         itemHistory
 }
 
 // ledger checks each answer against the answers before it.
@@ -74,6 +74,7 @@ type ledger struct {
 	ordered        [][]atomic.Int64
 	acknowledgedTS atomic.Uint64 // The highest acknowledged commit_ts.
 	clusterStartMs atomic.Int64  // A lower bound of the run's start on the cluster's clock, or 0.
+	maxLatencyMs   atomic.Int64  // From the due time of an order to its outcome.
 	tick           time.Duration // The resolution of the items' histories.
 }
 
@@ -93,12 +94,6 @@ func newLedger(g *generator, v *violations, senderCount int) *ledger {
 func (l *ledger) recordSend(senderNumber int64, o *order) {
 	for _, line := range o.lines {
 		l.ordered[senderNumber][line.item].Add(line.quantity)
-	}
-}
-
-func (l *ledger) recordResend(o *order) {
-	for _, line := range o.lines {
-		l.items[line.item].resent.Add(line.quantity)
 	}
 }
 
@@ -161,6 +156,7 @@ func (l *ledger) checkCommitTS(commitTS, floorTS uint64) bool {
 }
 
 func (l *ledger) checkOutcome(o *order, outcome *jorvikv1.Outcome, floorTS uint64, now time.Duration) {
+	raise(&l.maxLatencyMs, (now - l.getDue(o.original)).Milliseconds())
 	isExpected := false
 	switch {
 	case outcome.GetStatus() == jorvikv1.OutcomeStatus_OUTCOME_STATUS_COMMITTED:
@@ -207,13 +203,12 @@ func (l *ledger) checkStockRejection(o *order, outcome *jorvikv1.Outcome, now ti
 	line := o.lines[index]
 	item := &l.items[line.item]
 	raise(&item.lastRejectionMs, o.due.Milliseconds()+1)
-	var resent int64
 	if outcome.RejectReason == jorvikv1.RejectReason_REJECT_REASON_SOLD_OUT {
 		l.recordSoldOut(line, l.getDue(o.original), now)
 	} else {
-		resent = item.resent.Load()
+		l.recordReserved(line, l.getDue(o.original), now)
 	}
-	return l.WorkerCount > 1 || item.sold.Load() >= l.initialStock || l.sumOrdered(line.item)+resent > l.initialStock
+	return l.WorkerCount > 1 || item.sold.Load() >= l.initialStock || l.sumOrdered(line.item) > l.initialStock
 }
 
 func (l *ledger) recordSoldOut(line orderLine, due, now time.Duration) {

@@ -96,13 +96,21 @@ type orderTotals struct {
 	spent  []int64 // By reconciled account.
 }
 
-// sumOrders also adds the sales to the history of each item that was answered "sold out".
+// sumOrders also adds them to the history of each item that rejected one.
 func (r *run) sumOrders() orderTotals {
 	totals := orderTotals{make([]int64, r.Spec.Items), make([]int64, r.Spec.Items), make([]int64, len(r.initialBalances))}
+	hasReserved := false
+	for item := range r.ledger.items {
+		hasReserved = hasReserved || len(r.ledger.items[item].history.Reserved) > 0
+	}
 	var o order
 	for index := range r.orderCount {
 		status := *r.getFinalStatus(index)
 		if status.getResult() != statusCommitted {
+			if hasReserved && status.getResult() != statusUnsent {
+				r.generate(index, &o)
+				r.ledger.addFailedOrder(&o, status)
+			}
 			continue
 		}
 		r.generate(index, &o)
@@ -110,7 +118,7 @@ func (r *run) sumOrders() orderTotals {
 			if totals.sold[line.item] += line.quantity; isActive(status) {
 				totals.active[line.item] += line.quantity
 			}
-			if history := &r.ledger.items[line.item].history; len(history.SoldOuts) > 0 {
+			if history := &r.ledger.items[line.item].history; history.hasRejection() {
 				history.Sales.addUnits(roundDown(o.due, r.ledger.tick), uint32(line.quantity))
 			}
 		}

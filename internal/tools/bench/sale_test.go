@@ -286,11 +286,10 @@ func TestStockRejectionNeedsSendsThatCanTakeTheStock(t *testing.T) {
 	for name, test := range map[string]struct {
 		reason            jorvikv1.RejectReason
 		duplicateFraction float64
-		isWrong           bool
 	}{
-		"reserved without a second send": {reserved, 0, true},
-		"reserved by duplicates":         {reserved, 0.5, false},
-		"sold out beside duplicates":     {soldOut, 0.5, true},
+		"reserved without a second send": {reserved, 0},
+		"reserved beside duplicates":     {reserved, 0.5},
+		"sold out beside duplicates":     {soldOut, 0.5},
 	} {
 		for _, workerCount := range []int64{1, 2} {
 			t.Run(name, func(t *testing.T) {
@@ -307,12 +306,7 @@ func TestStockRejectionNeedsSendsThatCanTakeTheStock(t *testing.T) {
 				config.Spec.DuplicateFraction = test.duplicateFraction
 				disableFailover(&config)
 				report := runMerged(t, config, workerCount)
-				if test.isWrong {
-					assert.Contains(t, strings.Join(report.Violations, "\n"), "but only 1000 of its 1000 units were ordered")
-				} else {
-					assert.Empty(t, report.Violations)
-					assert.Equal(t, workerCount, report.Summary.Counts.StockReserved)
-				}
+				assert.Contains(t, strings.Join(report.Violations, "\n"), "but only 1000 of its 1000 units were ordered")
 			})
 		}
 	}

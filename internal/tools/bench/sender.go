@@ -119,11 +119,8 @@ func (s *sender) markSent(sends []send) {
 		}
 		if isFirst {
 			s.ledger.recordSend(s.number, o)
-		} else {
-			s.ledger.recordResend(o)
 		}
 		if o.duplicated {
-			s.ledger.recordResend(o)
 			duplicate := *sent
 			duplicate.isDuplicate = true
 			s.enqueueRetry(duplicate, 0)
@@ -267,9 +264,6 @@ func (s *sender) handleError(r *reply, o *order, now time.Duration) {
 		}
 	}
 	if isTransient {
-		if r.code != codes.ResourceExhausted { // A refused send has left no lock.
-			s.ledger.recordResend(o)
-		}
 		r.retryCount = min(r.retryCount+1, retryLevelCount)
 		s.enqueueRetry(r.send, now+retryInterval<<(r.retryCount-1))
 	}

@@ -92,43 +92,58 @@ type itemHistory struct {
 	Sales    stockEvents `json:"sales"`   // At the due times of committed orders.
 	Returns  stockEvents `json:"returns"` // At their acknowledgement, or their arrival in the feed.
 	SoldOuts stockEvents `json:"sold_outs"`
+	// Reserved samples the answers STOCK_RESERVED. Only a worker that has one sets the fields below.
+	Reserved stockEvents `json:"reserved,omitempty"`
+	Failures stockEvents `json:"failures,omitempty"` // At the due times of the orders that may have locked units in vain.
+	// ExaminedUnits is the part of StockReport.Ordered that Sales and Failures account for.
+	ExaminedUnits int64 `json:"examined_units,omitempty"`
 }
+
+func (h *itemHistory) hasRejection() bool { return len(h.SoldOuts)+len(h.Reserved) > 0 }
 
 // coarsen returns a smaller history with a resolution of tick.
 func (h *itemHistory) coarsen(tick time.Duration) *itemHistory {
 	toOffset := func(event stockEvent) time.Duration { return time.Duration(event.atMs) * time.Millisecond }
-	coarse := &itemHistory{}
+	coarse := &itemHistory{ExaminedUnits: h.ExaminedUnits}
 	for _, sale := range h.Sales {
 		coarse.Sales.addUnits(roundDown(toOffset(sale), tick), sale.units)
 	}
 	for _, returned := range h.Returns {
 		coarse.Returns.addUnits(roundUp(toOffset(returned), tick), returned.units)
 	}
-	for _, answer := range h.SoldOuts {
-		last := len(coarse.SoldOuts) - 1
-		if last < 0 || roundDown(toOffset(answer), tick) > coarse.SoldOuts[last].atMs || answer.units < coarse.SoldOuts[last].units {
-			coarse.SoldOuts = append(coarse.SoldOuts, answer)
-		}
+	for _, failure := range h.Failures {
+		coarse.Failures.addUnits(roundDown(toOffset(failure), tick), failure.units)
 	}
+	sampleAnswers := func(answers stockEvents) (sample stockEvents) {
+		for _, answer := range answers {
+			if last := len(sample) - 1; last < 0 || roundDown(toOffset(answer), tick) > sample[last].atMs || answer.units < sample[last].units {
+				sample = append(sample, answer)
+			}
+		}
+		return sample
+	}
+	coarse.SoldOuts, coarse.Reserved = sampleAnswers(h.SoldOuts), sampleAnswers(h.Reserved)
 	return coarse
 }
 
-// coarsenHistories keeps the report of one of several workers small.
-func coarsenHistories(histories map[int]*itemHistory, duration time.Duration) {
-	tick := (duration * time.Duration(len(histories)) / maxExportedEventCount).Truncate(time.Millisecond) + time.Millisecond
+// coarsenHistories keeps the report of one of several workers small, and returns its resolution.
+func coarsenHistories(histories map[int]*itemHistory, duration time.Duration) (tick time.Duration) {
+	tick = (duration * time.Duration(len(histories)) / maxExportedEventCount).Truncate(time.Millisecond) + time.Millisecond
 	for item, history := range histories {
 		histories[item] = history.coarsen(tick)
 	}
+	return tick
 }
 
 // checkSoldOuts finds the answers "sold out" for which the item had enough units from the order's due
-// time until its answer. It needs the histories of all workers.
+// time until its answer. It needs the histories of all workers, and also judges STOCK_RESERVED.
 func (r *Report) checkSoldOuts() {
 	var marginMs int64
 	if starts := r.Stock.ClusterStartsMs; r.Run.WorkerCount > 1 && len(starts) > 0 {
 		marginMs = workerClockMarginMs + slices.Max(starts) - slices.Min(starts)
 	}
 	for item, history := range r.Stock.Histories {
+		r.checkReserved(item, history, marginMs)
 		getSold, getReturned := history.Sales.accumulate(), history.Returns.accumulate()
 		// A worker that was never told "sold out" gives no history, so its sales count from the start.
 		initial := r.Stock.Initial - (r.Stock.Sold[item] - getSold(math.MaxInt64))

@@ -17,13 +17,15 @@ type StockReport struct {
 
 	// The remaining fields are empty if stock is unlimited.
 	Ordered []int64 `json:"ordered,omitempty"` // Units of the orders that were sent.
-	Resent  []int64 `json:"resent,omitempty"`  // Units of their duplicates, and of their retries after an unknown result.
 	Sold    []int64 `json:"sold,omitempty"`    // Units of the committed orders, including those that returned.
 	// LastRejectionMs is 1 plus the latest due time of an order that was rejected for the item's stock, or 0.
 	LastRejectionMs []int64 `json:"last_rejection_ms,omitempty"`
 	AtEnd           []int64 `json:"at_end,omitempty"` // Read by worker 0 at the end of the schedule.
 
-	// Until the reports of all workers are merged, Histories has the items that were answered "sold out",
+	// MaxLatencyMs bounds how long after the time in a history an order had its outcome.
+	MaxLatencyMs int64 `json:"max_latency_ms,omitempty"`
+
+	// Until the reports of all workers are merged, Histories has the items that rejected an order,
 	// and ClusterStartsMs has each worker's start on the cluster's clock.
 	Histories       map[int]*itemHistory `json:"histories,omitempty"`
 	ClusterStartsMs []int64              `json:"cluster_starts_ms,omitempty"`
@@ -95,17 +97,19 @@ func (r *run) buildStockReport(ctx context.Context, totals orderTotals) (stock S
 	for item := range r.ledger.items {
 		counters := &r.ledger.items[item]
 		stock.Ordered = append(stock.Ordered, r.ledger.sumOrdered(item))
-		stock.Resent = append(stock.Resent, counters.resent.Load())
 		stock.LastRejectionMs = append(stock.LastRejectionMs, counters.lastRejectionMs.Load())
-		if len(counters.history.SoldOuts) > 0 {
+		if len(counters.history.Reserved) > 0 {
+			counters.history.ExaminedUnits = stock.Ordered[item]
+		}
+		if counters.history.hasRejection() {
 			stock.Histories[item] = &counters.history
 		}
 	}
 	if startMs := r.ledger.clusterStartMs.Load(); startMs > 0 {
 		stock.ClusterStartsMs = []int64{startMs}
 	}
-	if r.WorkerCount > 1 {
-		coarsenHistories(stock.Histories, r.schedule.duration)
+	if stock.MaxLatencyMs = r.ledger.maxLatencyMs.Load(); r.WorkerCount > 1 {
+		stock.MaxLatencyMs += coarsenHistories(stock.Histories, r.schedule.duration).Milliseconds()
 	}
 	return stock, nil
 }
@@ -118,8 +122,7 @@ func (s *StockReport) isValid(itemCount int) bool {
 		}
 	}
 	return len(s.Change) == itemCount && len(s.Final) == itemCount && (len(s.AtEnd) == 0 || len(s.AtEnd) == itemCount) &&
-		(len(s.Sold) == 0 || len(s.Sold) == itemCount) && len(s.Ordered) == len(s.Sold) && len(s.LastRejectionMs) == len(s.Sold) &&
-		(len(s.Resent) == 0 || len(s.Resent) == itemCount)
+		(len(s.Sold) == 0 || len(s.Sold) == itemCount) && len(s.Ordered) == len(s.Sold) && len(s.LastRejectionMs) == len(s.Sold)
 }
 
 // combineByItem combines other, which is empty or has every item, into totals.
@@ -137,7 +140,7 @@ func (s *StockReport) merge(other *StockReport) {
 	add, getHigher := func(a, b int64) int64 { return a + b }, func(a, b int64) int64 { return max(a, b) }
 	s.Change, s.Ordered, s.Sold = combineByItem(s.Change, other.Change, add), combineByItem(s.Ordered, other.Ordered, add), combineByItem(s.Sold, other.Sold, add)
 	s.LastRejectionMs, s.AtEnd = combineByItem(s.LastRejectionMs, other.LastRejectionMs, getHigher), combineByItem(s.AtEnd, other.AtEnd, getHigher)
-	s.Resent = combineByItem(s.Resent, other.Resent, add)
+	s.MaxLatencyMs = max(s.MaxLatencyMs, other.MaxLatencyMs)
 	s.ClusterStartsMs = append(s.ClusterStartsMs, other.ClusterStartsMs...)
 	for item, history := range other.Histories {
 		if s.Histories == nil {
@@ -149,6 +152,8 @@ func (s *StockReport) merge(other *StockReport) {
 		total := s.Histories[item]
 		total.Sales, total.Returns = append(total.Sales, history.Sales...), append(total.Returns, history.Returns...)
 		total.SoldOuts = append(total.SoldOuts, history.SoldOuts...)
+		total.Reserved, total.Failures = append(total.Reserved, history.Reserved...), append(total.Failures, history.Failures...)
+		total.ExaminedUnits += history.ExaminedUnits
 	}
 	// Each worker reads after its own last answer, so the latest snapshot follows all answers.
 	if s.Final == nil || other.SnapshotTS > s.SnapshotTS {
@@ -164,12 +169,7 @@ func (r *Report) reconcileStock() {
 		}
 	}
 	for item, ordered := range r.Stock.Ordered {
-		// Only an item that was answered "sold out" has a history, and no lock explains that answer.
-		lockable := ordered
-		if r.Stock.Histories[item] == nil && len(r.Stock.Resent) > 0 {
-			lockable += r.Stock.Resent[item]
-		}
-		if r.Stock.LastRejectionMs[item] > 0 && lockable <= r.Stock.Initial {
+		if r.Stock.LastRejectionMs[item] > 0 && ordered <= r.Stock.Initial {
 			r.addViolation("%s%d rejected an order, but only %d of its %d units were ordered", r.Stock.ItemPrefix, item, ordered, r.Stock.Initial)
 		}
 	}
