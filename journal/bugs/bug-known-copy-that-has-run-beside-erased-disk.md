@@ -15,6 +15,7 @@ its loss needs no name, so such a command now plans that group as if it had not 
 
 **First attempt.** Deleting the exemption left a hole, which the model's new scenario found in its long form. The exemption for a split's new child applied to any
 member whose last commit was a membership, so also to a copy that had just removed the lagging voter. A replica now reports whether that commit is its split.
+The long walks also found a needless wait: a voter that had never restarted counted as unconfirmed once an abandoned recovery had stopped it (`TestStoppedVoterNeedsNoConfirmingPeer`).
 
 **What remains.** An operator who declares the lost disk beside such a copy continues from the copy. `docs/guarantees.md` lists that.
 

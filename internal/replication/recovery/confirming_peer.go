@@ -62,7 +62,8 @@ func (g *group) findUnconfirmedMember() keyspace.Address {
 		hasOtherLog := slices.ContainsFunc(g.members, func(other Member) bool { return other.ID != m.ID && other.getLastEntry().Index > 0 })
 		// A new child has only its parent's commits, and a voter that has skipped the split is absent too.
 		mayBeNewChild := !hasOtherLog && m.Report.IsAtSplit
-		if term != 0 && m.getLastEntry().Term >= term && !m.Report.HasRejoined && !mayBeNewChild && !slices.ContainsFunc(g.members, isConfirmingPeer) {
+		hasRunInCluster := m.Report.HasRejoined || m.Report.WasCurrent
+		if term != 0 && m.getLastEntry().Term >= term && !hasRunInCluster && !mayBeNewChild && !slices.ContainsFunc(g.members, isConfirmingPeer) {
 			return m.Address
 		}
 	}

@@ -63,3 +63,16 @@ func TestWaitForAnotherShardSaysSo(t *testing.T) {
 	_, err = NewPlan(dataShardID, survey, Authority{})
 	require.ErrorContains(t, err, "in shard 1, the commits at a contradict those at b")
 }
+
+// An abandoned recovery has stopped A, whose process has not restarted since it led.
+func TestStoppedVoterNeedsNoConfirmingPeer(t *testing.T) {
+	state := newState(keyspace.MetaShardID, replicaA, replicaB)
+	erased := ServerReport{Address: replicaB.Address, NodeID: replicaB.NodeID + 100}
+	survey := &Survey{Servers: []ServerReport{newColdStartReport(replicaA, state), erased}}
+	_, err := NewPlan(keyspace.MetaShardID, survey, Authority{})
+	require.ErrorIs(t, err, ErrNoConfirmingPeer)
+
+	survey.Servers[0].Replicas[0].WasCurrent = true
+	_, err = NewPlan(keyspace.MetaShardID, survey, Authority{})
+	require.NoError(t, err)
+}
