@@ -73,6 +73,15 @@ var backupRules = []weakenedRule{
 	{"a window ends with its millisecond", "test/sim/TestCopiesLeaveOneHistoryInTheBackup", []edit{
 		{"backup/continuous/rounds.go", "untilTS = max(untilTS, lastTS)", ""},
 	}},
+	{"a second server finds each manifest", "test/sim/TestCopyOfTheDestinationOnTheMetadataLeaderTakesNothing", []edit{
+		{"backup/continuous/manifest_task.go", "done(isDenied && !isFound)", "done(false)"},
+	}},
+	{"a restore resumes only one history", "test/sim/TestRestoreResumesOnlyFromTheSameHistory", []edit{
+		{"backup/continuous/restore_job.go", "History: plan.History, ", ""},
+	}},
+	{"prune needs the latest time", "internal/backup/archive/TestPruneDeletesNothingIfTheLatestTimeLacksAManifest", []edit{
+		{"backup/archive/prune.go", "_, err = catalog.listPaths(latestTS)", "_ = latestTS"},
+	}},
 	{"seals postpone no idle checkpoint", "test/sim/TestIdleShardsCheckpointDuringABackup", []edit{
 		{"kv/shard/changes.go", "counter.CountPeriodicEntry()", "_ = counter"},
 	}},

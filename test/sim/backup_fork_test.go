@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"path"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
 	"github.com/jorvik-market/jorvik/internal/backup/archive"
+	"github.com/jorvik-market/jorvik/internal/backup/objectstore"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/testkit/simenv"
 )
@@ -209,4 +211,63 @@ func TestShardThatHasLostBackedUpChangesHaltsTheBackup(t *testing.T) {
 		require.Equal(t, files, sale.destination.listNames(t, "changes"))
 		f.startAll()
 	})
+}
+
+// copyDestination returns a destination with the same objects.
+func (d *destination) copyDestination() *destination {
+	copied := newDestination(2)
+	copied.disk = d.disk.Clone()
+	copied.Store = objectstore.NewDirectory(copied.disk.FS(), "/backup")
+	return copied
+}
+
+func TestCopyOfTheDestinationOnTheMetadataLeaderTakesNothing(t *testing.T) {
+	t.Parallel()
+	mounts := map[keyspace.Address]*destination{}
+	sale := runWithBackup(t, time.Minute, func(settings *scenario) {
+		settings.serverCount = 3
+		settings.wrapBackupStore = func(server keyspace.Address, store objectstore.Store) objectstore.Store {
+			if mounts[server] == nil {
+				mounts[server] = &destination{Store: store, random: rand.New(rand.NewPCG(0, 0))}
+			}
+			return mounts[server]
+		}
+	}, func(f *injector, sale *backedUpSale) {
+		f.RunFor(5 * time.Second)
+		mounts[f.findMetadataLeader().server.Address()].Store = sale.destination.copyDestination()
+		for range 70 {
+			f.RunFor(time.Second)
+			backup := f.getBackupStatus()
+			require.Less(t, backup.LagMs, maxBackupLag.Milliseconds())
+			sale.destination.findPath(t, backup.RecoverableUntil.AsTime())
+		}
+	})
+	require.Equal(t, sale.startedAt, sale.backup.RecoverableFrom.AsTime())
+	require.NoError(t, sale.restoreAndCheck(t, 1, time.Time{}))
+}
+
+// A test copy has continued a copy of the archive, which has the same ID and covers the same times.
+func TestRestoreResumesOnlyFromTheSameHistory(t *testing.T) {
+	t.Parallel()
+	var staging *destination
+	sale := runWithBackup(t, 20*time.Second, func(*scenario) {}, func(f *injector, sale *backedUpSale) {
+		staging = sale.destination.copyDestination()
+		copied := f.copyCluster(1)
+		copied.scenario.backups = staging.getSettings()
+		copied.start()
+		f.RunFor(10 * time.Second)
+		copied.stop()
+		f.RunFor(5 * time.Second)
+	})
+	mounted := &destination{Store: staging, random: staging.random}
+	w := startRestoreTarget(t, 1, mounted, sale.backup.RecoverableUntil.AsTime())
+	_, err := w.cluster.restoreBackup(time.Time{}, func(progress *jorvikv1.RestoreContinuousBackupResponse) bool { return progress.SnapshotTs == 0 })
+	require.NoError(t, err)
+	w.RunFor(5 * time.Second)
+	mounted.Store = sale.destination
+	_, err = w.cluster.restoreBackup(time.Time{}, nil)
+	require.ErrorContains(t, err, "with another history")
+	mounted.Store = staging
+	_, err = w.cluster.restoreBackup(time.Time{}, nil)
+	require.NoError(t, err)
 }

@@ -213,3 +213,10 @@ func TestLateHeaderOfAnotherClusterReplacesNoArchive(t *testing.T) {
 		}
 	}
 }
+
+func TestPruneDeletesNothingIfTheLatestTimeLacksAManifest(t *testing.T) {
+	a := newArchive(t, "a").writeWindows(0, 10, 10, 13, 0, 20, 20, 23, 26, 29)
+	_, err := Prune(t.Context(), a, getTime(30))
+	require.ErrorContains(t, err, getWindow(23, 26).getManifestName())
+	a.requireManifests(getTime(13), listSeconds(0, 10, 13))
+}

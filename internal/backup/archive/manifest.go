@@ -85,6 +85,8 @@ type Manifest struct {
 	Window
 	// Recipient is the public key for which the objects are encrypted, if any.
 	Recipient string `json:"recipient,omitzero"`
+	// ClaimToken is that of the Claim that ends with the window, or zero.
+	ClaimToken uint64 `json:"claim_token,string,omitzero"`
 	// AwaitsBase marks a window that was written before the first base of its chain was complete.
 	AwaitsBase bool     `json:"awaits_base,omitzero"`
 	Objects    []Object `json:"objects"`
@@ -93,6 +95,12 @@ type Manifest struct {
 // WriteManifest completes a window.
 func WriteManifest(ctx context.Context, store objectstore.Store, manifest *Manifest) error {
 	return store.Put(ctx, manifest.getManifestName(), encodeDocument(manifest))
+}
+
+// HasManifest reports whether the store has the manifest of window.
+func HasManifest(ctx context.Context, store objectstore.Store, window Window) (bool, error) {
+	sizes, err := store.GetSizes(ctx, []string{window.getManifestName()})
+	return len(sizes) > 0, err
 }
 
 // readManifests returns the manifest of each window.

@@ -23,6 +23,8 @@ const (
 type Plan struct {
 	ID ID
 	Path
+	// History tells the snapshot from one with the same timestamp in a copy of the archive that another history has continued.
+	History string
 	// Fallbacks lead to the same snapshot from earlier bases, newest first.
 	Fallbacks []Path
 	// Sorted holds the base's sorted objects, in the order of their keys.
@@ -72,7 +74,7 @@ func ReadPlan(ctx context.Context, store objectstore.Store, id ID, path Path) (*
 		}
 		for _, manifest := range manifests {
 			plan.addObjects(&manifest, Window{AfterTS: reachedTS, UntilTS: min(manifest.UntilTS, path.SnapshotTS)})
-			reachedTS = manifest.UntilTS
+			reachedTS, plan.History = manifest.UntilTS, fmt.Sprintf("%d-%x", manifest.UntilTS, manifest.ClaimToken)
 		}
 	}
 	slices.SortStableFunc(plan.Sorted, func(a, b PlannedObject) int { return cmp.Compare(a.Start, b.Start) })

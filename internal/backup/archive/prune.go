@@ -29,7 +29,11 @@ func Prune(ctx context.Context, store objectstore.Store, before time.Time) (resu
 	if err != nil {
 		return result, err
 	}
-	if _, err := catalog.findSnapshot(ctx, store, header.ID, time.Time{}); err != nil {
+	latestTS, err := catalog.findSnapshot(ctx, store, header.ID, time.Time{})
+	if err == nil {
+		_, err = catalog.listPaths(latestTS)
+	}
+	if err != nil {
 		return result, fmt.Errorf("nothing was deleted, because %w", err)
 	}
 	keptTS := catalog.findKeptBase(before)

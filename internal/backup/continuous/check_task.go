@@ -22,6 +22,8 @@ type check struct {
 	LastClaim *archive.Claim `json:",omitzero"`
 	// AuditedTS, unless zero, asks for the first base from which the times until it can be restored.
 	AuditedTS keyspace.Timestamp `json:",omitzero"`
+	// Written, unless zero, asks only whether its manifest exists.
+	Written archive.Window `json:",omitzero"`
 }
 
 // checkResult describes the destination.
@@ -31,6 +33,7 @@ type checkResult struct {
 	Bases    []keyspace.Timestamp `json:",omitzero"`
 	// FirstBaseTS is zero if AuditedTS cannot be restored.
 	FirstBaseTS keyspace.Timestamp `json:",omitzero"`
+	HasManifest bool               `json:",omitzero"`
 }
 
 // takeConflict turns a conflict into a result, because no other server would avoid it.
@@ -54,9 +57,13 @@ func (c *check) run(ctx context.Context, store objectstore.Store, id archive.ID)
 	if err = archive.CheckID(ctx, store, id); err == nil && c.LastClaim != nil {
 		err = archive.CheckEnd(ctx, store, *c.LastClaim)
 	}
-	if err == nil && c.AuditedTS != 0 {
+	switch {
+	case err != nil:
+	case c.Written.UntilTS != 0:
+		result.HasManifest, err = archive.HasManifest(ctx, store, c.Written)
+	case c.AuditedTS != 0:
 		result.FirstBaseTS, err = findFirstBase(ctx, store, c.AuditedTS)
-	} else if err == nil {
+	default:
 		result.Bases, err = archive.ListBases(ctx, store)
 	}
 	err = result.takeConflict(err)

@@ -50,6 +50,8 @@ type coordinator struct {
 	isControlling bool
 	// rounds is nil unless the backup runs.
 	rounds *rounds
+	// manifestWriter is the server whose manifest was confirmed last, or empty.
+	manifestWriter keyspace.Address
 	// restoreJob is the last restore, or nil.
 	restoreJob *restoreJob
 

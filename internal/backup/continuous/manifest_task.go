@@ -1,7 +1,9 @@
 package continuous
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -18,19 +20,68 @@ const (
 	objectCheckTimeout = 5 * time.Millisecond
 )
 
-// runManifestTask runs the write of a manifest, or a check. It prefers the coordinator's own server. Another metadata voter takes over while that lacks the destination.
+// runManifestTask runs the write of a manifest, or a check. It prefers the server that has written the last
+// manifest, or else the metadata leader. Another voter takes over while that lacks the destination.
 func (c *coordinator) runManifestTask(within scope, sent task, done func(*taskResult, error)) {
+	c.dispatchToVoter(within, sent, func(_ keyspace.Address, result *taskResult, err error) { done(result, err) })
+}
+
+func (c *coordinator) dispatchToVoter(within scope, sent task, done func(keyspace.Address, *taskResult, error)) {
 	objectCount := 0
 	if sent.Manifest != nil {
 		objectCount = len(sent.Manifest.Objects)
 	}
 	sent.Destination, sent.Timeout = c.record.destination, time.Duration(objectCount)*objectCheckTimeout
 	c.getLayout(within, func(layout *meta.Status) {
-		candidates := []keyspace.Address{c.service.Address}
-		if objectCount <= maxSentObjectCount {
-			candidates = listReplicas(layout, layout.Meta)
+		candidates, route := []keyspace.Address{c.service.Address}, layout.Meta
+		if route.Leader = cmp.Or(c.manifestWriter, route.Leader); objectCount <= maxSentObjectCount {
+			candidates = listReplicas(layout, route)
 		}
-		c.service.dispatchTask(within, candidates, sent, func(_ keyspace.Address, result *taskResult, err error) { done(result, err) })
+		c.service.dispatchTask(within, candidates, sent, done)
+	})
+}
+
+// publishManifest fails if the other metadata voters that reach the archive all lack the manifest. Its writer then
+// has a copy of the destination mounted, in which it finds the header and every object that it has written itself.
+func (c *coordinator) publishManifest(within scope, sent task, done func(*taskResult, error)) {
+	c.dispatchToVoter(within, sent, func(writer keyspace.Address, result *taskResult, err error) {
+		if err != nil || result.Conflict != "" || len(result.MissingNames) > 0 {
+			done(result, err)
+			return
+		}
+		c.confirmManifest(within, writer, sent.Manifest.Window, func(isDenied bool) {
+			if isDenied {
+				c.service.recordServerFailure(writer)
+				done(nil, fmt.Errorf("%s: server %s has written a manifest that no other server finds; every server needs the same storage at the URL",
+					c.record.URL, writer))
+				return
+			}
+			c.manifestWriter = writer
+			done(result, nil)
+		})
+	})
+}
+
+// confirmManifest asks all other voters at once, so that one blocked mount adds nothing to the lag.
+func (c *coordinator) confirmManifest(within scope, writer keyspace.Address, window archive.Window, done func(isDenied bool)) {
+	c.getLayout(within, func(layout *meta.Status) {
+		others := slices.DeleteFunc(listReplicas(layout, layout.Meta), func(address keyspace.Address) bool { return address == writer })
+		if len(others) == 0 {
+			done(false)
+			return
+		}
+		asking, openCount, isDenied := within.derive(), len(others), false
+		timeout := max(c.service.dispatcher.timeouts[kindManifest].value, minTimeouts[kindManifest])
+		for _, address := range others {
+			c.service.runTask(asking, address, task{Destination: c.record.destination, Check: &check{Written: window}, Timeout: timeout},
+				func(result *taskResult, err error) {
+					isFound := err == nil && result.HasManifest
+					if openCount, isDenied = openCount-1, isDenied || err == nil; isFound || openCount == 0 {
+						asking.cancel()
+						done(isDenied && !isFound)
+					}
+				})
+		}
 	})
 }
 

@@ -168,7 +168,7 @@ func (j *restoreJob) start() {
 		},
 		func(done func(error)) {
 			isLatest := j.request.Until == nil && j.request.SnapshotTs == 0
-			restorer.ClaimCluster(restore.Claim{SnapshotTS: plan.SnapshotTS, ArchiveID: string(plan.ID), IsLatest: isLatest}, done)
+			restorer.ClaimCluster(restore.Claim{SnapshotTS: plan.SnapshotTS, ArchiveID: string(plan.ID), History: plan.History, IsLatest: isLatest}, done)
 		},
 		func(done func(error)) {
 			restorer.ReadRangeReceipts(bindResult(j.scope, func(receipts []restore.RangeReceipt, err error) { j.receipts = receipts; done(err) }))

@@ -37,6 +37,8 @@ type chain struct {
 	PendingEndTS keyspace.Timestamp `json:",omitzero"`
 	// BaseTS is that of the last complete base, and PendingBaseTS that of the one being written. Either may be zero.
 	BaseTS, PendingBaseTS keyspace.Timestamp `json:",omitzero"`
+	// BaseToken is that of the claim of the window that ends with the pending base, or zero.
+	BaseToken uint64 `json:",omitzero"`
 	// ChangeCost is that of the windows after both.
 	BaseCost, ChangeCost int64         `json:",omitzero"`
 	Round, Base          savedProgress `json:",omitzero"`
@@ -268,7 +270,9 @@ func (r *rounds) finishWindow(untilTS keyspace.Timestamp, done func(error)) {
 	r.round.recordSavedProgress(nil, r.extendedAt)
 	r.round.setWait("the metadata group")
 	if chain.EndTS, chain.PendingEndTS = untilTS, 0; chain.PendingBaseTS == 0 && r.isBaseDue() {
-		chain.PendingBaseTS, chain.ChangeCost = untilTS, 0
+		if chain.PendingBaseTS, chain.ChangeCost, chain.BaseToken = untilTS, 0, 0; untilTS > chain.StartTS {
+			chain.BaseToken = r.record.Lineage.LastClaim.Token
+		}
 		r.base.recordSavedProgress(nil, r.extendedAt)
 		r.startBase()
 	}

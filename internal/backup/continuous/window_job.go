@@ -120,7 +120,10 @@ func (j *windowJob) writeManifest(failureCount int) {
 	}
 	manifest.AwaitsBase = !manifest.IsBase() && r.record.Chain.BaseTS == 0
 	r.claimWindow(manifest.Window, func(claims []archive.Claim) {
-		r.coordinator.runManifestTask(j.scope, task{Manifest: &manifest, Claims: claims}, func(result *taskResult, err error) {
+		if manifest.ClaimToken = r.record.Lineage.LastClaim.Token; manifest.IsBase() {
+			manifest.ClaimToken = r.record.Chain.BaseToken
+		}
+		r.coordinator.publishManifest(j.scope, task{Manifest: &manifest, Claims: claims}, func(result *taskResult, err error) {
 			switch {
 			case err != nil:
 				r.recordFailure(j.health, err)

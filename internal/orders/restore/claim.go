@@ -3,6 +3,7 @@ package restore
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -22,6 +23,8 @@ type Claim struct {
 	SnapshotTS keyspace.Timestamp
 	// ArchiveID is the ID of a continuous backup, and empty for the rows of Restore calls.
 	ArchiveID string
+	// History differs between copies of an archive that different clusters have continued. It is empty if unknown.
+	History string
 	// IsLatest reports that the caller named no time, and got the latest.
 	IsLatest bool
 }
@@ -36,7 +39,11 @@ func (c Claim) encode() []byte {
 	if c.IsLatest {
 		isLatest = 1
 	}
-	return append(append(wire.AppendUint64(nil, c.SnapshotTS), isLatest), c.ArchiveID...)
+	source := c.ArchiveID
+	if c.History != "" {
+		source += "/" + c.History
+	}
+	return append(append(wire.AppendUint64(nil, c.SnapshotTS), isLatest), source...)
 }
 
 func (c Claim) describe() string {
@@ -56,6 +63,9 @@ func (c Claim) checkSame(requested Claim) error {
 			requested.describe(), c.describe())
 	case c.SnapshotTS != requested.SnapshotTS:
 		return status.Errorf(codes.FailedPrecondition, "the cluster has rows of %s; resume that restore, or use a new cluster", c.formatTime())
+	case c.History != requested.History && c.History != "" && requested.History != "":
+		return status.Errorf(codes.FailedPrecondition,
+			"the cluster has rows of %s from a copy of this backup with another history; resume that restore, or use a new cluster", c.formatTime())
 	}
 	return nil
 }
@@ -90,7 +100,8 @@ func (r *Restorer) decodeClaim(marker txn.Result, done func(Claim, error)) {
 	case kv.StatusExists:
 		claim := Claim{SnapshotTS: keyspace.Timestamp(reader.Uint64())}
 		if reader.Len() > 0 {
-			claim.IsLatest, claim.ArchiveID = reader.Byte() == 1, string(reader.Rest())
+			claim.IsLatest = reader.Byte() == 1
+			claim.ArchiveID, claim.History, _ = strings.Cut(string(reader.Rest()), "/")
 			done(claim, nil)
 			return
 		}

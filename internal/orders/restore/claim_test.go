@@ -16,7 +16,7 @@ import (
 func TestRepeatedRestoreContinuesOnlyItsOwnSourceAndTime(t *testing.T) {
 	claimedTime := time.Date(2027, 1, 10, 9, 30, 0, 0, time.UTC)
 	claimedTS, otherTime := keyspace.NewTimestamp(claimedTime)+7, claimedTime.Add(time.Millisecond)
-	latest, explicit := Claim{claimedTS, "a", true}, Claim{claimedTS, "a", false}
+	latest, explicit := Claim{claimedTS, "a", "", true}, Claim{claimedTS, "a", "", false}
 	for name, test := range map[string]struct {
 		claim         Claim
 		until         time.Time
@@ -30,7 +30,7 @@ func TestRepeatedRestoreContinuesOnlyItsOwnSourceAndTime(t *testing.T) {
 		"latest after explicit":   {claim: explicit, expectedError: "--until 2027-01-10T09:30:00Z"},
 		"another time":            {claim: latest, until: otherTime, expectedError: "has rows of 2027-01-10T09:30:00Z"},
 		"another snapshot":        {claim: latest, snapshotTS: claimedTS + 1, expectedError: "has rows of 2027-01-10T09:30:00Z"},
-		"another archive":         {claim: Claim{claimedTS, "b", true}, expectedError: "has rows of the continuous backup with the ID b"},
+		"another archive":         {claim: Claim{claimedTS, "b", "", true}, expectedError: "has rows of the continuous backup with the ID b"},
 		"file":                    {claim: Claim{SnapshotTS: claimedTS}, expectedError: "has rows of the backup file"},
 		"poll after a file":       {claim: Claim{SnapshotTS: claimedTS}, snapshotTS: claimedTS, expectedError: "has rows of the backup file"},
 		"snapshot not at request": {until: otherTime, snapshotTS: claimedTS, expectedError: "is not at until"},
@@ -69,9 +69,9 @@ func TestClaimsOfEveryReleaseAreRead(t *testing.T) {
 		expected Claim
 	}{
 		{markerStore{marker: releasedMarker}, Claim{SnapshotTS: 5}},
-		{markerStore{marker: releasedMarker, archiveID: []byte("a")}, Claim{5, "a", false}},
+		{markerStore{marker: releasedMarker, archiveID: []byte("a")}, Claim{5, "a", "", false}},
 		{markerStore{marker: Claim{SnapshotTS: 5}.encode()}, Claim{SnapshotTS: 5}},
-		{markerStore{marker: Claim{5, "a", true}.encode()}, Claim{5, "a", true}},
+		{markerStore{marker: Claim{5, "a", "", true}.encode()}, Claim{5, "a", "", true}},
 	} {
 		var actual Claim
 		(&Restorer{Tracker: &Tracker{Coordinator: test.store}}).GetClaim(func(claim Claim, err error) {
