@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
@@ -30,13 +31,18 @@ type Report struct {
 	Timely     []keyspace.Address
 }
 
-// Classifier combines the reports that reach one server.
+// Classifier combines the reports that reach one server. One goroutine calls Update, which takes
+// milliseconds in a wide cluster. The other methods may run beside it, and do not wait for it.
 type Classifier struct {
-	address       keyspace.Address
-	incarnation   uint64
+	address     keyspace.Address
+	incarnation uint64
+
+	// mutex guards the next two fields.
+	mutex         sync.Mutex
 	reports       map[keyspace.Address]heldReport
-	view          View
 	hasSuspicions bool
+
+	view View
 	// heldUntil has the end of each degradation in view.
 	heldUntil map[keyspace.Address]time.Duration
 }
@@ -57,6 +63,8 @@ func (c *Classifier) RecordReport(now time.Duration, observer keyspace.Address, 
 		return s.Address == c.address && s.Incarnation != c.incarnation
 	})
 	slices.SortFunc(report.Suspicions, func(a, b Suspicion) int { return cmp.Compare(a.Address, b.Address) })
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	former, isKnown := c.reports[observer]
 	if !isKnown {
 		c.dropExpiredReports(now)
@@ -67,7 +75,26 @@ func (c *Classifier) RecordReport(now time.Duration, observer keyspace.Address, 
 }
 
 // IsIdle reports that the view stays empty until RecordReport returns true.
-func (c *Classifier) IsIdle() bool { return !c.hasSuspicions }
+func (c *Classifier) IsIdle() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return !c.hasSuspicions
+}
+
+// copyReports returns the unexpired reports, or nil if Update has nothing to classify.
+func (c *Classifier) copyReports(now time.Duration) map[keyspace.Address]heldReport {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.dropExpiredReports(now)
+	c.hasSuspicions = len(c.heldUntil) > 0
+	for _, report := range c.reports {
+		c.hasSuspicions = c.hasSuspicions || len(report.Suspicions) > 0
+	}
+	if !c.hasSuspicions {
+		return nil
+	}
+	return maps.Clone(c.reports)
+}
 
 func (c *Classifier) dropExpiredReports(now time.Duration) {
 	maps.DeleteFunc(c.reports, func(_ keyspace.Address, report heldReport) bool { return now >= report.expiresAt })
@@ -75,18 +102,16 @@ func (c *Classifier) dropExpiredReports(now time.Duration) {
 
 // Update drops the expired reports, and returns the view and whether it has changed.
 func (c *Classifier) Update(now time.Duration) (view View, hasChanged bool) {
-	c.dropExpiredReports(now)
 	maps.DeleteFunc(c.heldUntil, func(_ keyspace.Address, end time.Duration) bool { return now >= end })
-	suspects := slices.Collect(maps.Keys(c.heldUntil))
-	for _, report := range c.reports {
+	reports, suspects := c.copyReports(now), slices.Collect(maps.Keys(c.heldUntil))
+	for _, report := range reports {
 		for _, suspicion := range report.Suspicions {
 			suspects = append(suspects, suspicion.Address)
 		}
 	}
-	c.hasSuspicions = len(suspects) > 0
 	slices.Sort(suspects)
 	for _, address := range slices.Compact(suspects) {
-		c.classifyServer(now, address, &view)
+		c.classifyServer(now, address, reports, &view)
 	}
 	slices.SortFunc(view.BrokenLinks, compareLinks)
 	slices.SortFunc(view.WorkingLinks, compareLinks)
@@ -102,10 +127,10 @@ func compareLinks(a, b Link) int {
 
 // classifyServer finds a server degraded if most gateways suspect it, or at least two
 // servers and most of those that watch it. One server's suspicion may be its own fault.
-func (c *Classifier) classifyServer(now time.Duration, address keyspace.Address, view *View) {
+func (c *Classifier) classifyServer(now time.Duration, address keyspace.Address, reports map[keyspace.Address]heldReport, view *View) {
 	var gatewayMargin, peerSuspicionCount, silenceMargin int
 	var broken, working []Link
-	for observer, report := range c.reports {
+	for observer, report := range reports {
 		index, isFound := slices.BinarySearchFunc(report.Suspicions, address, func(s Suspicion, a keyspace.Address) int { return cmp.Compare(s.Address, a) })
 		if !isFound {
 			index = -1

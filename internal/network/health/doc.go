@@ -1,5 +1,5 @@
 // Package health decides which servers and links are degraded. It performs no I/O, and
-// its types are not safe for concurrent use. See journal/degraded-servers.md.
+// its types, except Classifier, are not safe for concurrent use. See journal/degraded-servers.md.
 //
 // An Observer times probes on one process's connections, suspects the servers that
 // answer much later than the others, and finds relays to them. Its Report travels in

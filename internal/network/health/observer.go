@@ -18,9 +18,11 @@ const SlowLinkDelay = 500 * time.Millisecond
 const (
 	// watchDuration is how long a server is probed after the last call of Watch.
 	watchDuration = 3 * time.Second
-	// A gateway sends maxProbesPerTick probes a tick, besides those to doubtful servers.
+	// A gateway sends maxProbesPerTick probes a tick, and at most as many again to doubtful servers.
 	maxProbesPerTick = 25
-	serverProbeTicks = 2
+	// maxRelayProbesPerTick reported suspects are probed through a relay in one tick. Each such probe takes four messages.
+	maxRelayProbesPerTick = 4
+	serverProbeTicks      = 2
 	// In a congestion every server watches many unreported links, and all watch the metadata group, which their probes would
 	// keep late. So maxUnreportedPerTick such links have a turn in one tick, and after relaySearchTicks each has one in sparseProbeTicks.
 	maxUnreportedPerTick = 3
@@ -55,7 +57,9 @@ type Reply struct {
 	// SentAt is the observer's time of the probe.
 	SentAt    time.Duration
 	DiskDelay time.Duration
-	CPU       CPUState
+	// LastSyncDelay is what a write would take on a server that is idle, and so has no DiskDelay.
+	LastSyncDelay time.Duration
+	CPU           CPUState
 	// Incarnation identifies the server's process, and is not zero.
 	Incarnation uint64
 	// These describe each end's first hop. The observer adds its own on arrival.
@@ -101,6 +105,8 @@ type link struct {
 	// hasTurn allows probes in the current tick. turnTick is the last tick that allowed them while the link was unreported.
 	hasTurn  bool
 	turnTick int
+	// relayTick is the last tick that allowed a probe through a relay while the link was reported.
+	relayTick int
 	// firstTick precedes the first tick of the watch, and probeTick is that of the last direct probe.
 	firstTick, probeTick int
 	// reconnectingUntil keeps a restarted server out of Report.Timely. The first observer to reach
@@ -174,8 +180,9 @@ func (o *Observer) Tick(now time.Duration) (actions Actions) {
 		for _, l := range o.links {
 			l.updateScore(now, o.tickCount, 2*baseline+lateMargin, l.direct.cpu.IsBusy || baseline-roundTrip >= congestedDelay)
 		}
+		o.assignRelayTurns(now)
 		for _, l := range o.links {
-			if l.hasTurn || !l.isSuspect() {
+			if !l.isSuspect() || l.relayTick == o.tickCount || l.hasTurn && !l.isReported(now) {
 				o.updateRelayRoute(now, l, baseline, &actions)
 			}
 		}
@@ -187,8 +194,10 @@ func (o *Observer) Tick(now time.Duration) (actions Actions) {
 	if isBroadcast {
 		o.hasNewSuspicions, o.broadcastTick = false, o.tickCount
 	}
+	doubtful := o.selectLinks(maxProbesPerTick, func(l *link) bool { return o.isGateway && (l.isDoubtful || l.score > 0) },
+		func(l *link) int { return l.probeTick })
 	for i, l := range o.links {
-		isDue := isBroadcast || (o.tickCount+i)%o.getProbeTicks() == 0 || o.isGateway && (l.isDoubtful || l.score > 0)
+		isDue := isBroadcast || (o.tickCount+i)%o.getProbeTicks() == 0 || slices.Contains(doubtful, l)
 		if !l.isReported(now) {
 			isDue = l.hasTurn && o.tickCount-l.probeTick >= serverProbeTicks
 		}
@@ -204,19 +213,51 @@ func (o *Observer) Tick(now time.Duration) (actions Actions) {
 	return actions
 }
 
-// assignTurns gives this tick to every reported link, and to at most maxUnreportedPerTick others, in rotation.
-func (o *Observer) assignTurns(now time.Duration) {
-	var unreported []*link
+// selectLinks returns at most maxCount of the candidates, those with the lowest ranks first.
+func (o *Observer) selectLinks(maxCount int, isCandidate func(*link) bool, getRank func(*link) int) (selected []*link) {
 	for _, l := range o.links {
-		isDue := o.tickCount-l.firstTick <= relaySearchTicks || o.tickCount-l.turnTick >= sparseProbeTicks
-		if l.hasTurn = l.isReported(now); !l.hasTurn && isDue {
-			unreported = append(unreported, l)
+		if isCandidate(l) {
+			selected = append(selected, l)
 		}
 	}
-	slices.SortStableFunc(unreported, func(a, b *link) int { return cmp.Compare(a.turnTick, b.turnTick) })
-	for _, l := range unreported[:min(len(unreported), maxUnreportedPerTick)] {
+	slices.SortStableFunc(selected, func(a, b *link) int { return cmp.Compare(getRank(a), getRank(b)) })
+	return selected[:min(len(selected), maxCount)]
+}
+
+// assignTurns gives this tick to every reported link, and to at most maxUnreportedPerTick others, in rotation.
+func (o *Observer) assignTurns(now time.Duration) {
+	for _, l := range o.links {
+		l.hasTurn = l.isReported(now)
+	}
+	isDue := func(l *link) bool {
+		return !l.hasTurn && (o.tickCount-l.firstTick <= relaySearchTicks || o.tickCount-l.turnTick >= sparseProbeTicks)
+	}
+	for _, l := range o.selectLinks(maxUnreportedPerTick, isDue, func(l *link) int { return l.turnTick }) {
 		l.hasTurn, l.turnTick = true, o.tickCount
 	}
+}
+
+// assignRelayTurns rotates among the reported suspects. Those behind a bad link have turns of their own, so a silent zone does not delay their relays.
+func (o *Observer) assignRelayTurns(now time.Duration) {
+	for _, isBadLink := range []bool{true, false} {
+		isCandidate := func(l *link) bool {
+			return l.isSuspect() && l.isReported(now) && isBadLink == (l.relayRoute.hasReply && l.timelyTicks == 0)
+		}
+		for _, l := range o.selectLinks(maxRelayProbesPerTick, isCandidate, func(l *link) int { return l.relayTick }) {
+			l.relayTick = o.tickCount
+		}
+	}
+}
+
+// FindSuspectWithoutRelay returns the oldest unreported suspect that is silent, and whose first relay has failed, or "".
+func (o *Observer) FindSuspectWithoutRelay(now time.Duration) keyspace.Address {
+	isCandidate := func(l *link) bool {
+		return l.isSuspect() && !l.isReported(now) && l.direct.isSilent(now) && !l.relayRoute.isInUse && o.tickCount-l.suspectTick > relayRouteTicks
+	}
+	for _, l := range o.selectLinks(1, isCandidate, func(l *link) int { return l.suspectTick }) {
+		return l.address
+	}
+	return ""
 }
 
 func (o *Observer) getProbeTicks() int {
@@ -231,8 +272,11 @@ func getMinority(count int) int { return max(count/3, 1) }
 
 // computeBaseline returns the delay that only a minority of the answering servers exceed. It takes their last
 // replies and not their standing delays, so that it rises first when the cluster or this process slows down.
+// An idle disk counts with its last write, or it would make an equal one with work look slow.
 func (o *Observer) computeBaseline(now time.Duration) (baseline time.Duration, hasBaseline bool) {
-	return o.findUsualDelay(now, func(direct *path) time.Duration { return direct.getDelay(now) })
+	return o.findUsualDelay(now, func(direct *path) time.Duration {
+		return max(direct.getDelay(now), direct.roundTrips[0]+direct.lastSyncDelay)
+	})
 }
 
 // GetRoundTrip returns the network's round trip that only a minority of the answering servers exceed.
@@ -275,14 +319,8 @@ func (l *link) updateScore(now time.Duration, tick int, limit time.Duration, isO
 
 // listSuspicions names at most a minority of the servers, the oldest suspects first.
 func (o *Observer) listSuspicions(now time.Duration) (suspicions []Suspicion) {
-	var suspects []*link
-	for _, l := range o.links {
-		if l.isSuspect() && l.isReported(now) {
-			suspects = append(suspects, l)
-		}
-	}
-	slices.SortStableFunc(suspects, func(a, b *link) int { return cmp.Compare(a.suspectTick, b.suspectTick) })
-	for _, l := range suspects[:min(len(suspects), getMinority(len(o.links)))] {
+	isReportedSuspect := func(l *link) bool { return l.isSuspect() && l.isReported(now) }
+	for _, l := range o.selectLinks(getMinority(len(o.links)), isReportedSuspect, func(l *link) int { return l.suspectTick }) {
 		suspicions = append(suspicions, Suspicion{Address: l.address, Incarnation: l.incarnation, IsSilent: l.direct.getWait(now) >= brokenTimeout})
 	}
 	return suspicions

@@ -20,9 +20,10 @@ const (
 // path times the probes to one server, directly or through one relay.
 type path struct {
 	// roundTrips and diskDelays are those of the last replies, the newest first.
-	roundTrips [standingReplyCount]time.Duration
-	diskDelays [diskReplyCount]time.Duration
-	cpu        CPUState
+	roundTrips    [standingReplyCount]time.Duration
+	diskDelays    [diskReplyCount]time.Duration
+	cpu           CPUState
+	lastSyncDelay time.Duration
 	// networkRoundTrip is the least of roundTrips. It does not rise while the server is busy, whose own queues delay the probes.
 	networkRoundTrip time.Duration
 	// probedAt is the time of the last probe, and echoedAt that of the last one with a reply.
@@ -49,6 +50,7 @@ func (p *path) recordReply(now time.Duration, reply Reply) bool {
 	copy(p.roundTrips[1:], p.roundTrips[:])
 	copy(p.diskDelays[1:], p.diskDelays[:])
 	p.roundTrips[0], p.diskDelays[0], p.cpu = now-reply.SentAt, reply.DiskDelay, reply.CPU
+	p.lastSyncDelay = reply.LastSyncDelay
 	if least := p.getLeastRoundTrip(); least < p.networkRoundTrip || !reply.CPU.IsBusy {
 		p.networkRoundTrip = least
 	}

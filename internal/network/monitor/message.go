@@ -78,6 +78,7 @@ func readProbe(reader *wire.Reader) (sentAt time.Duration, report *health.Report
 func encodeReply(clusterID uint64, reply health.Reply) []byte {
 	message := wire.AppendVarint(newMessage(kindReply, clusterID, 48), int64(reply.SentAt))
 	message = wire.AppendUint64(wire.AppendVarint(message, int64(reply.DiskDelay)), reply.Incarnation)
+	message = wire.AppendVarint(message, int64(reply.LastSyncDelay))
 	message = wire.AppendBool(wire.AppendVarint(message, int64(reply.CPU.Stall)), reply.CPU.IsBusy)
 	return wire.AppendUvarint(wire.AppendUvarint(message, reply.ServerSegments.Sent), reply.ServerSegments.Retransmitted)
 }
@@ -85,6 +86,7 @@ func encodeReply(clusterID uint64, reply health.Reply) []byte {
 func readReply(reader *wire.Reader) health.Reply {
 	return health.Reply{
 		SentAt: time.Duration(reader.Varint()), DiskDelay: time.Duration(reader.Varint()), Incarnation: reader.Uint64(),
+		LastSyncDelay:  time.Duration(reader.Varint()),
 		CPU:            health.CPUState{Stall: time.Duration(reader.Varint()), IsBusy: reader.Byte() != 0},
 		ServerSegments: health.Segments{Sent: uint32(reader.Uvarint()), Retransmitted: uint32(reader.Uvarint())},
 	}

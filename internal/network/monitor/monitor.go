@@ -29,6 +29,15 @@ const (
 	activeDuration = 2 * time.Second
 )
 
+// Changed reports start at most maxUpdatesPerTick classifications between two ticks. The next tick covers the others.
+const maxUpdatesPerTick = 2
+
+// publishedView is the result of the last classification.
+type publishedView struct {
+	view    health.View
+	backoff health.Backoff
+}
+
 // Config holds the dependencies of a Monitor.
 type Config struct {
 	Runtime   loop.Runtime
@@ -47,7 +56,9 @@ type Cluster interface {
 type Server struct {
 	// GetDiskDelay returns the delay of the slowest recent disk operation.
 	GetDiskDelay func() time.Duration
-	CPUClock     CPUClock
+	// GetLastSyncDelay returns that of the last write of the Raft log, however old.
+	GetLastSyncDelay func() time.Duration
+	CPUClock         CPUClock
 	// OnViewChange is called on the monitor's loop.
 	OnViewChange func(health.View)
 }
@@ -64,6 +75,9 @@ type Monitor struct {
 	suspects atomic.Pointer[[]health.Suspect]
 	// roundTrip is the time.Duration of the last tick that had one.
 	roundTrip atomic.Int64
+	// Raft and the metadata group read published, so that they never wait for a classification.
+	published  atomic.Pointer[publishedView]
+	classifier *health.Classifier
 	// hasReturnPaths spares a server's replies the mutex.
 	hasReturnPaths atomic.Bool
 
@@ -73,9 +87,7 @@ type Monitor struct {
 	cluster             Cluster
 	server              Server
 	observer            *health.Observer
-	classifier          *health.Classifier
-	backoff             health.Backoff
-	view                health.View
+	updateCount         int
 	isTicking           bool
 	activeUntil         time.Duration
 	shardRequests       requestCount
@@ -101,6 +113,7 @@ func New(config Config) *Monitor {
 	}
 	m.observer, m.classifier = health.NewObserver(config.IsGateway, m.incarnation>>1), health.NewClassifier(m.LocalAddress(), m.incarnation)
 	m.suspects.Store(new([]health.Suspect))
+	m.published.Store(new(publishedView))
 	config.Network.OnDisconnect(m.handleDisconnect)
 	return m
 }
@@ -173,9 +186,8 @@ func (m *Monitor) GetRoundTrip() time.Duration { return time.Duration(m.roundTri
 
 // GetView returns a server's degradations, and whether it is itself degraded or was so recently.
 func (m *Monitor) GetView() (view health.View, isInBackoff bool) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.view, m.backoff.IsActive(m.config.Runtime.Now())
+	published := m.published.Load()
+	return published.view, published.backoff.IsActive(m.config.Runtime.Now())
 }
 
 func (m *Monitor) tick() {
@@ -185,7 +197,9 @@ func (m *Monitor) tick() {
 	if isActive {
 		m.watchLocked(true, m.listServers()...)
 	}
+	m.watchRelayCandidatesLocked(now)
 	actions := m.observer.Tick(now)
+	m.updateCount = 0
 	if roundTrip, isKnown := m.observer.GetRoundTrip(now); isKnown {
 		m.roundTrip.Store(int64(roundTrip))
 	}
@@ -234,14 +248,13 @@ func (m *Monitor) executeActions(actions health.Actions, probe []byte) {
 
 // updateView runs on the loop.
 func (m *Monitor) updateView() {
-	m.mutex.Lock()
-	now, former := m.config.Runtime.Now(), m.view
+	now, former := m.config.Runtime.Now(), m.published.Load()
 	view, hasChanged := m.classifier.Update(now)
-	m.view = view
-	m.backoff.Update(now, view.IsDegraded(m.LocalAddress()))
-	m.mutex.Unlock()
+	backoff := former.backoff
+	backoff.Update(now, view.IsDegraded(m.LocalAddress()))
+	m.published.Store(&publishedView{view, backoff})
 	if hasChanged {
-		m.logDegradations(former, view)
+		m.logDegradations(former.view, view)
 		m.server.OnViewChange(view)
 	}
 }
@@ -259,7 +272,7 @@ func (m *Monitor) handleMessage(from, relay keyspace.Address, message []byte) {
 		if sentAt, report := readProbe(&reader); reader.Err() == nil && !m.config.IsGateway {
 			m.extendCPUSampling()
 			reply := health.Reply{
-				SentAt: sentAt, DiskDelay: m.server.GetDiskDelay(), CPU: m.GetCPUState(),
+				SentAt: sentAt, DiskDelay: m.server.GetDiskDelay(), LastSyncDelay: m.server.GetLastSyncDelay(), CPU: m.GetCPUState(),
 				Incarnation: m.incarnation, ServerSegments: m.countSegments(cmp.Or(relay, from)),
 			}
 			m.sendThrough(relay, from, transport.ChannelMonitor, encodeReply(clusterID, reply))
@@ -284,13 +297,13 @@ func (m *Monitor) countSegments(peer keyspace.Address) health.Segments {
 }
 
 func (m *Monitor) recordReport(from keyspace.Address, report *health.Report) {
-	if report == nil {
+	if report == nil || !m.classifier.RecordReport(m.config.Runtime.Now(), from, *report) {
 		return
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.classifier.RecordReport(m.config.Runtime.Now(), from, *report) {
+	if m.updateCount++; m.updateCount <= maxUpdatesPerTick {
 		m.loop.Post(m.updateView)
-		m.startTickingLocked()
 	}
+	m.startTickingLocked()
 }

@@ -19,6 +19,8 @@ type fixedCluster struct{}
 func (fixedCluster) GetRoutes() ([]keyspace.Route, uint64) { return nil, 0 }
 func (fixedCluster) ListMetaMembers() []keyspace.Address   { return []keyspace.Address{"a", "b", "c"} }
 
+func getNoDelay() time.Duration { return 0 }
+
 func startMonitors() (s *simenv.Simulator, hosts []*simenv.Host, monitors []*Monitor) {
 	s = simenv.New(1, simenv.Config{})
 	for _, address := range (fixedCluster{}).ListMetaMembers() {
@@ -26,7 +28,7 @@ func startMonitors() (s *simenv.Simulator, hosts []*simenv.Host, monitors []*Mon
 		process := host.Start()
 		m := New(Config{Runtime: process, Network: process})
 		m.SetClusterID(1)
-		m.Start(fixedCluster{}, Server{GetDiskDelay: func() time.Duration { return 0 }, OnViewChange: func(health.View) {}})
+		m.Start(fixedCluster{}, Server{GetDiskDelay: getNoDelay, GetLastSyncDelay: getNoDelay, OnViewChange: func(health.View) {}})
 		hosts, monitors = append(hosts, host), append(monitors, m)
 	}
 	return s, hosts, monitors

@@ -14,6 +14,8 @@ const (
 	// A server that has answered none of minUnansweredCount requests in minUnansweredTime is probed.
 	minUnansweredCount = 3
 	minUnansweredTime  = 200 * time.Millisecond
+	// candidateDuration is how long the members of one shard are tried as relays.
+	candidateDuration = 5 * time.Second
 )
 
 // returnPath is the relay through which a caller's last request has come.
@@ -91,6 +93,26 @@ func (m *Monitor) recordRequest(to keyspace.Address, channel transport.Channel, 
 			m.watchLocked(false, member)
 			addedCount++
 		}
+	}
+}
+
+// watchRelayCandidatesLocked gives one suspect without a relay the other members of a shard that it leads, which reach it.
+// The members of the metadata group may all have the same broken link. It runs on the loop.
+func (m *Monitor) watchRelayCandidatesLocked(now time.Duration) {
+	address := m.observer.FindSuspectWithoutRelay(now)
+	if address == "" {
+		return
+	}
+	routes, _ := m.cluster.GetRoutes()
+	var led []keyspace.Route
+	for _, route := range routes {
+		if route.Leader == address {
+			led = append(led, route)
+		}
+	}
+	if len(led) > 0 {
+		route := led[uint64(now/candidateDuration)%uint64(len(led))]
+		m.watchLocked(false, slices.DeleteFunc(keyspace.ListAddresses(route.Replicas), func(member keyspace.Address) bool { return member == address })...)
 	}
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -36,6 +37,9 @@ func (h *Host) GetLogDelay() time.Duration {
 	return max(h.log.GetHealth().PendingAge, h.log.GetRecentLatency(health.TickInterval))
 }
 
+// GetLastSyncDelay returns the latency of the last write of the Raft log, however old.
+func (h *Host) GetLastSyncDelay() time.Duration { return h.log.GetRecentLatency(math.MaxInt64) }
+
 // superviseHealth has the peers watched while a group commits or something is wrong.
 // It must precede checkApplyBacklog.
 func (h *Host) superviseHealth() {
@@ -47,8 +51,8 @@ func (h *Host) superviseHealth() {
 	for _, r := range h.listReplicas() {
 		state := r.getPublishedState()
 		isSilent := func(member keyspace.Replica) bool { return member.ID != r.id && h.peers.GetStatus(member).IsSilent }
-		// The metadata group commits every few seconds in an idle cluster too.
-		isBusy := state.commitIndex > r.commitAtTick+1 || state.commitIndex > r.commitAtTick && r.shard != keyspace.MetaShardID
+		// In an idle cluster the metadata group still commits the oracle's bound and its timers, every few seconds.
+		isBusy := state.commitIndex > r.commitAtTick+2 || state.commitIndex > r.commitAtTick && r.shard != keyspace.MetaShardID
 		if hasFaults || isBusy || slices.ContainsFunc(state.membership.Replicas, isSilent) {
 			addresses = append(addresses, keyspace.ListAddresses(state.membership.Replicas)...)
 		}

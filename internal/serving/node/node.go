@@ -166,8 +166,9 @@ func (n *Node) start(config *Config) error {
 		return err
 	}
 	n.monitor.Start(n.metaClient, monitor.Server{
-		GetDiskDelay: func() time.Duration { return max(n.host.GetLogDelay(), config.GetStoreDelay()) },
-		CPUClock:     config.CPUClock,
+		GetDiskDelay:     func() time.Duration { return max(n.host.GetLogDelay(), config.GetStoreDelay()) },
+		GetLastSyncDelay: n.host.GetLastSyncDelay,
+		CPUClock:         config.CPUClock,
 		OnViewChange: func(view health.View) {
 			n.host.SetHealthView(view)
 			n.metaServer.NotifyChange()
