@@ -69,3 +69,16 @@ func TestFollowerRelaysToALeaderThatNoMetadataMemberReaches(t *testing.T) {
 	}
 	require.True(t, hasArrived)
 }
+
+// A busy gateway probes every server, so 1,000 servers on one machine wake 40,000 times a second for these samples alone.
+func TestKnownBugOneProbeStartsOverAHundredCPUSamples(t *testing.T) {
+	s, _, monitors := startMonitors()
+	sampleCount := 0
+	monitors[0].server.CPUClock.GetCPUTime = func() time.Duration {
+		sampleCount++
+		return 0
+	}
+	monitors[0].handleMessage("b", "", encodeProbe(1, 0, nil))
+	s.RunFor(10 * time.Second)
+	require.Greater(t, sampleCount, 100)
+}
