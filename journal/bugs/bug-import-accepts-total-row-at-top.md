@@ -11,7 +11,11 @@ the rows up to the next or the previous label count too. No word was added. The 
 
 **Rejected.** Comparing a label with every run of rows below it: with round values, "Dim Sum,100" above ten rows of 10 would match.
 
-**Not detected.** A total that is stale or filtered, in a row other than the last; and one in unknown words whose form other IDs share.
+**An independent check** of that fix found two faults. A group of one row counted as a sum, so "Colgate Total 75ml" beside an equal stock was refused
+(`import_refuses_item_named_total`); a sum now needs two rows. A second summary row hid the first (`import_accepts_several_summary_rows`); each row of a form that
+at most half of the IDs have is now compared with the sum of the rows without that form.
+
+**Not detected.** A total that is stale or filtered, in a row other than the last; one in unknown words whose form most IDs share; and subtotals in unknown words without a grand total.
 
 **Cost.** Every row's wording is now examined; [the formula's entry](bug-import-refuses-documented-formula-id.md) has the time of both changes.
 

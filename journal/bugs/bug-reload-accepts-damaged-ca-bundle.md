@@ -12,3 +12,6 @@ self-signed one, since a changed key still parses. Comments between the blocks r
 **Not detected.** A changed byte in an intermediate certificate, or in a root's name, that still parses.
 
 **Test.** `TestCAFileWithAnyDamagedCertificateIsRefused` removes each line, and truncates at each byte.
+
+**An independent check** of the fix found that damage to a root's subject or issuer made it pass as an intermediate (`reload_accepts_ca_with_damaged_subject`). Such a
+certificate is now refused if its own key verifies it once its names, or its key IDs, are made equal. Requiring a key ID of every intermediate would refuse valid old ones.

@@ -40,7 +40,7 @@ func (p *pin) release() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.referenceCount--; p.referenceCount == 0 && p.root != nil {
-		go p.root.Close() // It may block on a network file system.
+		go func() { _ = p.root.Close() }() // It may block on a network file system, and nothing was written through it.
 	}
 }
 

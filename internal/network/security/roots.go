@@ -61,6 +61,9 @@ func parseRoot(encoded []byte) (*x509.Certificate, error) {
 	}
 	hasOwnKeyID := len(root.AuthorityKeyId) == 0 || bytes.Equal(root.AuthorityKeyId, root.SubjectKeyId)
 	if !hasOwnKeyID || !bytes.Equal(root.RawIssuer, root.RawSubject) {
+		if wasSelfSigned(root) {
+			return nil, errors.New("it has signed itself, but under another name or key ID")
+		}
 		return root, nil
 	}
 	err = root.CheckSignature(root.SignatureAlgorithm, root.RawTBSCertificate, root.Signature)
@@ -68,4 +71,21 @@ func parseRoot(encoded []byte) (*x509.Certificate, error) {
 		return root, nil // TLS does not need the signature of a root.
 	}
 	return root, err
+}
+
+// wasSelfSigned reports whether the certificate's own key has signed it with equal names and key IDs. Damage to one of those makes a root look like an intermediate.
+func wasSelfSigned(certificate *x509.Certificate) bool {
+	issuer, subject := certificate.RawIssuer, certificate.RawSubject
+	authorityID, subjectID := certificate.AuthorityKeyId, certificate.SubjectKeyId
+	for _, pair := range [][2][]byte{{issuer, subject}, {subject, issuer}, {authorityID, subjectID}, {subjectID, authorityID}} {
+		damaged, original := pair[0], pair[1]
+		if len(damaged) != len(original) || bytes.Equal(damaged, original) {
+			continue
+		}
+		repaired := bytes.ReplaceAll(certificate.RawTBSCertificate, damaged, original)
+		if certificate.CheckSignature(certificate.SignatureAlgorithm, repaired, certificate.Signature) == nil {
+			return true
+		}
+	}
+	return false
 }

@@ -1,6 +1,8 @@
 package security
 
 import (
+	"bytes"
+	"crypto/x509"
 	"encoding/pem"
 	"os"
 	"path/filepath"
@@ -37,9 +39,16 @@ func TestCAFileWithAnyDamagedCertificateIsRefused(t *testing.T) {
 		assert.ErrorContains(t, reload(own+other[:size]), CACertificateFile, "truncated to %d bytes", size)
 	}
 	block, _ := pem.Decode([]byte(other))
+	certificate, err := x509.ParseCertificate(block.Bytes)
+	require.NoError(t, err)
+	for _, nameIndex := range []int{bytes.Index(block.Bytes, certificate.RawIssuer), bytes.LastIndex(block.Bytes, certificate.RawSubject)} {
+		damaged := &pem.Block{Type: block.Type, Bytes: slices.Clone(block.Bytes)}
+		damaged.Bytes[nameIndex+len(certificate.RawSubject)-1] ^= 1
+		assert.ErrorContains(t, reload(own+string(pem.EncodeToMemory(damaged))), "certificate 2 of")
+	}
 	block.Bytes[len(block.Bytes)-1] ^= 1
 	assert.ErrorContains(t, reload(own+string(pem.EncodeToMemory(block))), "certificate 2 of")
-	_, err := LoadClientTLS(path)
+	_, err = LoadClientTLS(path)
 	assert.ErrorContains(t, err, "certificate 2 of")
 
 	for _, valid := range []string{own + other, "# The old CA\n" + own + "\nsubject=new\n" + strings.TrimSpace(other), strings.ReplaceAll(own+other, "\n", "\r\n")} {

@@ -14,6 +14,8 @@ const (
 	minSummandCount = 3
 	// maxLabelCount bounds the memory for a catalog in which many IDs have the wording of a total.
 	maxLabelCount = 100_000
+	// A form that more than maxFormCount IDs have is not that of summary rows.
+	maxFormCount = 1000
 )
 
 var (
@@ -59,7 +61,7 @@ func hasDigit(text string) bool {
 
 func hasSpace(text string) bool { return strings.Contains(text, " ") }
 
-// idForms are the ways in which the label of a total, in any language, can differ from all IDs of its file.
+// idForms are the ways in which the label of a total, in any language, can differ from the IDs of its file.
 var idForms = [...]func(cell string) bool{
 	hasSpace,
 	func(cell string) bool { return !hasDigit(cell) },
@@ -85,7 +87,8 @@ func (s rowSum) subtract(value int64) rowSum {
 	return s
 }
 
-func (s rowSum) isValueOf(row writtenRow) bool { return s.summandCount > 0 && s.value == row.value }
+// isValueOf needs two summands, because neighbors often have equal values.
+func (s rowSum) isValueOf(row writtenRow) bool { return s.summandCount > 1 && s.value == row.value }
 
 // writtenRow is a row with its ID as written.
 type writtenRow struct {
@@ -106,10 +109,10 @@ type footerDetector struct {
 	// all covers every row, data those that are no labels, and section those after lastLabel.
 	all, data, section rowSum
 	lastLine           int64
-	// forms has the number of IDs with each of idForms, and the last of them.
+	// forms has the rows with each of idForms, up to one more than maxFormCount, and the sum of the other rows.
 	forms [len(idForms)]struct {
-		count int64
-		row   writtenRow
+		rows   []writtenRow
+		others rowSum
 	}
 	isFinished bool
 }
@@ -136,8 +139,12 @@ func (d *footerDetector) addRow(row Row, idCell string) error {
 	d.all.add(row.Value)
 	d.lastLine = row.Line
 	for index, hasForm := range idForms {
-		if form := &d.forms[index]; form.count < 2 && hasForm(idCell) {
-			form.count, form.row = form.count+1, written
+		switch form := &d.forms[index]; {
+		case len(form.rows) > maxFormCount:
+		case hasForm(idCell):
+			form.rows = append(form.rows, written)
+		default:
+			form.others.add(row.Value)
 		}
 	}
 	return nil
@@ -165,11 +172,13 @@ func (d *footerDetector) takeProblem() *LineError {
 	}
 	// An export is exempt, because it marks only IDs with the wording of a total.
 	for _, form := range d.forms {
-		row, others, schema := form.row, d.all.subtract(form.row.value), d.header.Schema
-		if form.count == 1 && others.isValueOf(row) && others.summandCount >= minSummandCount && !hasTextMarker(row.cell) && !d.header.isExport() {
-			return &LineError{Line: row.line, Cause: fmt.Errorf(
-				`%s %q looks like a total, because its %s %d is the sum of all other rows; delete the row, or if it is the identifier, write it as ="%[2]s"`,
-				schema.IDColumn, row.cell, schema.ValueColumn, row.value)}
+		isUnusual := len(form.rows) <= maxFormCount && form.others.summandCount >= max(minSummandCount, int64(len(form.rows)))
+		for _, row := range form.rows {
+			if schema := d.header.Schema; isUnusual && form.others.isValueOf(row) && !hasTextMarker(row.cell) && !d.header.isExport() {
+				return &LineError{Line: row.line, Cause: fmt.Errorf(
+					`%s %q looks like a total, because its %s %d is the sum of the other rows; delete the row, or if it is the identifier, write it as ="%[2]s"`,
+					schema.IDColumn, row.cell, schema.ValueColumn, row.value)}
+			}
 		}
 	}
 	return nil

@@ -36,6 +36,7 @@ func TestStageAcceptsRowsThatOnlyResembleFooter(t *testing.T) {
 	for _, text := range []string{
 		"item_id,stock\nTotal Recall,0\nDim Sum,4\nlamp,1\n",
 		"item_id,stock\nW-1,1\nW-2,2\nbig vase,3\n",
+		"item_id,stock\nW-1,100\nColgate Total 75ml,100\nColgate White 75ml,100\nTotal Care 500ml,40\nW-2,25\n",
 		"item_id,stock\nW-1,1\nW-2,2\nW-3,3\nTOTAL-4,6\n",
 		"item_id,stock\nW-1,1\nW-2,2\nW-3,3\n'Total Recall,6\n",
 		"item_id,stock,total_supplied\nW-1,1,1\nW-2,2,2\nW-3,3,3\nbig vase,6,6\n",
@@ -60,6 +61,8 @@ func TestStageRefusesATotalInAnyRow(t *testing.T) {
 		}
 	}
 	checkFiles(t, []fileCase{
+		{Accounts, "shopper_id,balance\nTotal balance,9\nAccounts,3\ns-1,4\ns-2,3\ns-3,2\n", `line 2: shopper_id "Total balance"`},
+		{Accounts, "shopper_id,balance\ns-1,4\ns-2,3\nEU Ergebnis,7\ns-3,2\nUS Ergebnis,2\nGesamtergebnis,9\n", `line 7: shopper_id "Gesamtergebnis"`},
 		{Items, "item_id,stock\nSumme,9\nlamp,5\nrug,4\n", `line 2: item_id "Summe"`},
 		{Accounts, "shopper_id,balance\nYhteensä,9\nalice,4\nbob,3\ncarol,2\n", `line 2: shopper_id "Yhteensä"`},
 		{Items, "item_id,stock\nLeeds total,9\nW-1,5\nW-2,4\nYork total,7\nW-3,6\nW-4,2\n", `line 2: item_id "Leeds total"`},
