@@ -20,7 +20,7 @@ Details that the first design lacked:
 - **The metadata group stops too,** but only once a write has proved lost. A gateway that has seen only terms go back must not stop a cluster that has lost nothing.
 
 **A test copy's gateway** has the same evidence as one that has seen a rollback. The metadata group's histories tell the two apart if the original ran on after the copy was
-taken: the copy then began with a cold start at an entry from which the original continued without one. The gateway withdraws its reports in that case. A shard's own history
+taken: the copy then began with a cold start at an entry after which the original's leader committed more ([a first rule was wrong](bugs/bug-rollback-beside-lost-disk-withdraws-evidence.md)). The gateway withdraws its reports in that case. A shard's own history
 would not do, because an idle shard has no entry after the copy. If the disks were copied while the cluster was stopped, both histories begin with a cold start, and
 nothing distinguishes them. The cluster then waits, and `--accept-loss` ends the wait without losing any of its commits.
 

@@ -24,12 +24,18 @@ func AddClientCommit(commits []EntryID, commit EntryID) (merged []EntryID, isCha
 	return append(slices.DeleteFunc(slices.Clone(commits), func(stored EntryID) bool { return stored.Term == commit.Term }), commit), true
 }
 
-// IsCopyOf reports whether h began with a cold start at an entry from which original continued without one. Then h has
-// run on a copy of original's disks. After a rollback it is the other way around, or both continue with a cold start.
+// IsCopyOf reports whether h began with a cold start at an entry after which the same leader of original committed more. Then h has run on
+// a copy of original's disks. Any later term of original proves nothing, because a rollback continues with one too, be it a forced entry's.
 func (h History) IsCopyOf(original History) bool {
-	index, _ := h.FindCommonIndex(original.Log)
-	next := original.getEntry(index + 1)
-	return h.MayBeCopyOf(original) && next.Index != 0 && next.Term-original.getEntry(index).Term < ColdStartTermSkip
+	index, isFound := h.FindCommonIndex(original.Log)
+	forkTerm := h.getEntry(index).Term
+	if !isFound || original.getEntry(index+1).Term != forkTerm {
+		return false
+	}
+	// A copy without one of the disks begins with a forced entry, which is alone in its term.
+	first, second := h.getEntry(index+1), h.getEntry(index+2)
+	isColdStart := func(skip uint64) bool { return skip >= ColdStartTermSkip && skip < keyspace.UnseenTermCount }
+	return first.Index != 0 && isColdStart(first.Term-forkTerm) || second.Index != 0 && isColdStart(second.Term-first.Term)
 }
 
 // listClientCommits returns the commits that any replica of shard has stored.

@@ -40,7 +40,7 @@ func (g *Gateway) storeRollbackEvidence(ctx context.Context) {
 	g.metadata.StoreRollbackEvidence(reporter, func() { close(stored) })
 	select {
 	case <-stored:
-		g.config.Logger.Warn("the shards have the reports; each shard that lacks a commit waits for an operator")
+		g.config.Logger.Warn("the reports are complete; a shard that has stored one waits for an operator, with COMMITS_MISSING")
 	case <-ctx.Done():
 		g.config.Logger.Error("stopping before every shard has its report; a restarted gateway may serve the earlier state")
 	}

@@ -43,7 +43,7 @@ func getRemedy(err error) string {
 	case isAny(durable.ErrNoProcFS):
 		return "mount procfs at /proc"
 	case isAny(raftlog.ErrLostEnd):
-		return "restore a backup to a new cluster, or continue without the last commits: create the file " +
+		return "restore a backup to a new cluster, or continue without the last commits: stop the gateways, create the file " +
 			hostDirectory + "/log/" + raftlog.AcceptLossFileName + " in the directory, start the server and run `jorvik audit`"
 	case isAny(errNoHardLinks):
 		return "move the directory to a file system with hard links, such as ext4 or XFS"

@@ -236,24 +236,75 @@ func TestRollbackWithoutALostWriteStopsNoShard(t *testing.T) {
 	})
 }
 
-func TestGatewayOfACopyDoesNotStopTheOriginal(t *testing.T) {
+// The old disks continue with a forced entry in the next term, and the lost history with a cold start.
+func TestRollbackBesideAnEmptyDiskIsNoCopy(t *testing.T) {
 	runSeeds(t, func(t *testing.T, c *cluster) {
 		c.bootstrap(3)
-		copies := c.cloneDisks()
-		c.writeRows()
-		c.RunFor(2 * time.Second)
-		c.gateway.Kill()
-		originals, keys := c.restartOnDisks(copies), slices.Clone(c.writtenKeys)
+		c.RunFor(time.Second)
+		oldDisks := c.restartOnDisks(c.cloneDisks())
 		hasExited := c.startReportingGateway()
 		c.waitUntilHealthy()
 		c.writeRows()
-		c.RunFor(2 * time.Second)
-		c.restartOnDisks(originals)
+		c.gateway.Pause()
+		oldDisks[2] = simenv.NewDisk()
+		c.restartOnDisks(oldDisks)
+		c.waitForReadyServers()
+		c.gateway.Resume()
 		require.True(t, c.RunUntil(hasExited, waitTimeout))
+		c.restartAllProcesses()
+		c.requireMissingCommits()
+	})
+}
+
+// serveCopy copies the disks of the running cluster, which then commits more and stops. A new gateway writes to the copy, in
+// which emptyCount disks are empty, and still runs. serveCopy returns the original disks.
+func (c *cluster) serveCopy(emptyCount int) (originals []*simenv.Disk, hasExited func() bool) {
+	c.bootstrap(3)
+	c.RunFor(time.Second)
+	copies := c.cloneDisks()
+	for i := range emptyCount {
+		copies[i] = simenv.NewDisk()
+	}
+	c.writeRows()
+	c.RunFor(2 * time.Second)
+	c.gateway.Kill()
+	originals, keys := c.restartOnDisks(copies), slices.Clone(c.writtenKeys)
+	hasExited = c.startReportingGateway()
+	c.waitUntilHealthy()
+	c.writeRows()
+	c.RunFor(2 * time.Second)
+	c.writtenKeys = keys
+	return originals, hasExited
+}
+
+func TestGatewayOfACopyDoesNotStopTheOriginal(t *testing.T) {
+	t.Parallel()
+	for emptyCount := range 2 {
+		t.Run(fmt.Sprint("empty disks: ", emptyCount), func(t *testing.T) {
+			runSeeds(t, func(t *testing.T, c *cluster) {
+				originals, hasExited := c.serveCopy(emptyCount)
+				c.restartOnDisks(originals)
+				require.True(t, c.RunUntil(hasExited, waitTimeout))
+				c.restartAllProcesses()
+				c.waitUntilHealthy()
+				c.requireRows()
+			})
+		})
+	}
+}
+
+// This test passes while the bug exists. The gateway ends after a replica has stored its report, and before the metadata group could show it to be a copy's.
+func TestKnownBugStoppedGatewayOfACopyLeavesItsReports(t *testing.T) {
+	runSeeds(t, func(_ *testing.T, c *cluster) {
+		originals, _ := c.serveCopy(0)
+		c.restartOnDisks(originals[:1])
+		c.RunFor(3 * time.Second)
 		c.gateway.Kill()
-		c.Heal()
+		c.restartOnDisks(slices.Concat(c.cloneDisks()[:1], originals[1:]))
 		c.restartGateway()
-		c.writtenKeys = keys
+		c.requireMissingCommits()
+
+		c.requireAcceptedLoss()
 		c.waitUntilHealthy()
 		c.requireRows()
 	})
