@@ -77,7 +77,6 @@ The store passes the cells that its filter drops to the scanner (`View.ScanBlock
 | Scans for changes among rejections (rule 6) | Pages are bounded, but the whole listing reads every block with a recent fence. A block needs separate bounds for commits and fences, which is a new stored format. |
 | Shares of the work pool (rule 3) | They are by connection, not by token. Beside 3,800 flooding connections, a light token still had 54 of 507 orders refused. |
 | Waits for the work pool (rule 3) | Waiters poll, so a new call can pass them, and one without a share waits for the oversized grant. Beside 100 catching-up watches, a live one was silent for up to 6 s. |
-| `restore` of unordered rows (rule 2) | Outside this design: `orders/restore` collects a run for each row. |
 | Servers under large releases (rule 2) | A leader bounds its unapplied bytes for each shard, not for the server. |
 | Orders behind waiting reads while all servers are down (rule 3) | Not reproduced on one machine. |
 | One seeded test of every kind of call on real processes; the whole sale at four times the capacity | Not written; not measured. |

@@ -8,6 +8,6 @@
 
 **Fix.** Rule 6 of [limits.md](../limits.md). A page ends after 262,144 such cells, and a resent scan does not run while its original does. **The listing still reads every such block once**, in bounded pages. To skip them, a block needs separate bounds for commits and for fences, which changes the stored format.
 
-**Test.** `TestScanForChangesEndsItsPageAmongCellsThatTheStoreFilters` in `mvcc`; `TestResentScanIsNotRunBesideItself` in `shard`.
+**Test.** `TestScanForChangesEndsItsPageAmongCellsThatTheStoreFilters` in `mvcc`; `TestResentScanIsNotRunBesideItself` in `shard`. `TestKnownBugScanForChangesReadsRecentRejections` in `mvcc` passes while the rest exists.
 
 **Cost.** One more round trip for each 262,144 filtered cells.
