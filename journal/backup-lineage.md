@@ -29,7 +29,7 @@ such starts, but not within the seconds between two of them. So a seal names the
 
 A window used to end within a millisecond. Its `recoverable_until` then restored fewer commits while it was the last window than later. A window now ends with its millisecond, once the oracle has left that.
 
-**Cost.** For each window one more entry in the metadata log, one more timestamp, one put and two listings, of at most 1,024 claims and of the bases. They precede the manifest, so they add three requests to the lag.
+**Cost.** For each window one more entry in the metadata log, one more timestamp, one put and two listings, of at most 1,024 claims and of the bases. They precede the manifest, so they add three requests to the lag, which [broke `stop` on a slow bucket](bugs/bug-backup-stop-fails-on-slow-bucket.md).
 There is one more file a window until it is pruned. A restore and a prune list all manifests, not only those after one base.
 
 ## Reading what c7968569 wrote

@@ -23,4 +23,4 @@ The adoption had a fault that only the simulation with copies showed, at seed 11
 The record has for how long leaderships have tried to advance each job, and is saved at least every 4 s. A date would have ended the chain of a cluster that was stopped for a day.
 
 **Cost.** A part ends with a short object, and scans the write buffer again. A failover can leave the objects of the unsaved parts until a prune. An outage adds one metadata entry every 4 s.
-The buffered changes of a range are not divided, so they and one object must be written within a leadership, unless the task is adopted. Only the leader's own server saves and reads the progress.
+The buffered changes of a range are not divided, so they and one object must be written within a leadership, unless the task is adopted.

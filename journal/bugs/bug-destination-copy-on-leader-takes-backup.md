@@ -9,6 +9,6 @@
 **Fix.** A window counts once another metadata voter finds its manifest. If those that reach the archive all lack it, the writer is avoided, and the last confirmed writer keeps the manifests, checks and audits.
 Without that preference the leader would be tried again every 30 s, and its audit would ask for a new base each time. A voter that fails has no veto, because one working mount must keep the backup going.
 
-**Cost.** Two requests by each other voter for a window, of which the fastest adds to the lag. If all their mounts block, that is 2 s.
+**Cost.** One request by each other voter for a window, of which the fastest adds to the lag. If all their mounts block, that is 2 s.
 
 **Test.** `TestCopyOfTheDestinationOnTheMetadataLeaderTakesNothing` in `test/sim`.

@@ -62,7 +62,7 @@ var backupRules = []weakenedRule{
 		{"backup/continuous/window_job.go", "r.record.Chain.BaseTS == 0", "false"},
 	}},
 	{"a base resumes from its saved progress", "test/sim/TestBaseFinishesThroughChangesOfTheMetadataLeader", []edit{
-		{"backup/continuous/window_progress.go", "if len(serials) == 0 {", "if j.health.saved.Serials = nil; true {"},
+		{"backup/continuous/window_progress.go", "if len(serials) == 0 {", "if true {"},
 	}},
 	{"an outage counts through changes of the leader", "test/sim/TestLongestOutageCountsThroughChangesOfTheLeaderButNotThroughAStop", []edit{
 		{"backup/continuous/job_health.go", "savedAt: now - saved.Stall, progressAt: now - saved.Stall", "savedAt: now, progressAt: now"},
@@ -81,6 +81,15 @@ var backupRules = []weakenedRule{
 	}},
 	{"prune needs the latest time", "internal/backup/archive/TestPruneDeletesNothingIfTheLatestTimeLacksAManifest", []edit{
 		{"backup/archive/prune.go", "_, err = catalog.listPaths(latestTS)", "_ = latestTS"},
+	}},
+	{"a stop waits for a slow destination", "test/sim/TestStopWaitsForASlowDestination", []edit{
+		{"backup/continuous/rounds.go", "r.roundDuration = duration", ""},
+	}},
+	{"any voter writes a large manifest", "test/sim/TestLargeBaseFinishesWithoutTheLeadersDestination", []edit{
+		{"backup/continuous/window_job.go", "len(objects) > maxSentObjectCount {", "false {"},
+	}},
+	{"the cluster's status reads no destination", "test/sim/TestUnverifiedStatusMakesNoRequest", []edit{
+		{"backup/continuous/client.go", "call{IsUnverified: true}", "call{}"},
 	}},
 	{"seals postpone no idle checkpoint", "test/sim/TestIdleShardsCheckpointDuringABackup", []edit{
 		{"kv/shard/changes.go", "counter.CountPeriodicEntry()", "_ = counter"},

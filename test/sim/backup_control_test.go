@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jorvik-market/jorvik/internal/backup/archive"
+	"github.com/jorvik-market/jorvik/internal/backup/continuous"
 	"github.com/jorvik-market/jorvik/internal/backup/objectstore"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 )
@@ -272,4 +274,53 @@ func TestLagIgnoresTheClockOfTheMetadataLeader(t *testing.T) {
 		leader.JumpClock(time.Hour)
 		sale.destination.failureRate = 0
 	})
+}
+
+func TestUnverifiedStatusMakesNoRequest(t *testing.T) {
+	t.Parallel()
+	runWithBackup(t, time.Minute, func(*scenario) {}, func(f *injector, sale *backedUpSale) {
+		stopped, requestCount := f.stopBackup(), sale.destination.requestCount
+		backup, err := waitForResult(f.simulation, continuous.Client{Metadata: f.gateways[0].metaClient}.GetUnverified)
+		require.NoError(t, err)
+		require.Equal(t, stopped.RecoverableUntil.AsTime(), backup.RecoverableUntil.AsTime())
+		require.Equal(t, requestCount, sale.destination.requestCount)
+		f.startBackup()
+	})
+}
+
+// A round takes about 7 s.
+func TestStopWaitsForASlowDestination(t *testing.T) {
+	t.Parallel()
+	var delay time.Duration
+	runWithBackup(t, time.Minute, func(settings *scenario) {
+		settings.getBackupDelay = func(keyspace.Address) time.Duration { return delay }
+	}, func(f *injector, _ *backedUpSale) {
+		delay = 700 * time.Millisecond
+		f.RunFor(30 * time.Second)
+		stopTime := f.getWallTime()
+		stopped := f.stopBackup()
+		require.Empty(t, stopped.Error)
+		require.False(t, stopped.RecoverableUntil.AsTime().Before(stopTime.Truncate(time.Millisecond)))
+		require.Greater(t, f.getWallTime().Sub(stopTime), 6*time.Second)
+		delay = 0
+		f.startBackup()
+	})
+}
+
+func TestLargeBaseFinishesWithoutTheLeadersDestination(t *testing.T) {
+	t.Parallel()
+	var mount faultyMount
+	sale := runWithBackup(t, time.Hour, func(settings *scenario) {
+		mount.install(settings)
+		settings.backups.ObjectBytes, settings.couponCount = 8, 5000
+	}, func(f *injector, _ *backedUpSale) {
+		f.stopBackup()
+		mount = faultyMount{f.findMetadataLeader().server.Address(), func(context.Context, string, []byte) error { return objectstore.ErrTimeout }}
+		f.startBackup()
+		require.Equal(t, mount.address, f.findMetadataLeader().server.Address())
+	})
+	plan, err := archive.VerifySnapshot(t.Context(), sale.destination.Store, time.Time{}, 0, "")
+	require.NoError(t, err)
+	require.Greater(t, len(plan.Sorted)+len(plan.Unsorted), 4096)
+	require.NoError(t, sale.restoreAndCheck(t, 1, time.Time{}))
 }

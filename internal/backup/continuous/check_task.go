@@ -54,13 +54,17 @@ func startCheckTask(s *Service, t *hostedTask, store objectstore.Store, done fun
 }
 
 func (c *check) run(ctx context.Context, store objectstore.Store, id archive.ID) (result checkResult, err error) {
+	if c.Written.UntilTS != 0 { // A server without the header cannot deny the manifest.
+		if result.HasManifest, err = archive.HasManifest(ctx, store, c.Written); err == nil && !result.HasManifest {
+			err = archive.CheckID(ctx, store, id)
+		}
+		return result, err
+	}
 	if err = archive.CheckID(ctx, store, id); err == nil && c.LastClaim != nil {
 		err = archive.CheckEnd(ctx, store, *c.LastClaim)
 	}
 	switch {
 	case err != nil:
-	case c.Written.UntilTS != 0:
-		result.HasManifest, err = archive.HasManifest(ctx, store, c.Written)
 	case c.AuditedTS != 0:
 		result.FirstBaseTS, err = findFirstBase(ctx, store, c.AuditedTS)
 	default:

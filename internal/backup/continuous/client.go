@@ -43,6 +43,11 @@ func (c Client) Get(_ *jorvikv1.GetContinuousBackupRequest, done func(*jorvikv1.
 	sendCall(c, call{}, nil, done)
 }
 
+// GetUnverified is Get from the coordinator's memory. It makes no request to the destination of a stopped or halted backup.
+func (c Client) GetUnverified(done func(*jorvikv1.ContinuousBackup, error)) {
+	sendCall(c, call{IsUnverified: true}, nil, done)
+}
+
 // Stop implements AdminService.StopContinuousBackup.
 func (c Client) Stop(request *jorvikv1.StopContinuousBackupRequest, done func(*jorvikv1.StopContinuousBackupResponse, error)) {
 	sendCall(c, call{IsStop: true, RequestID: request.RequestId}, nil, func(backup *jorvikv1.ContinuousBackup, err error) {

@@ -20,6 +20,9 @@ import (
 const (
 	// controlTimeout bounds a start and a stop. It is below the timeout of the gateway's call.
 	controlTimeout = 6 * time.Second
+	// On a slow destination a stop waits for stopRoundCount rounds, up to maxStopTimeout. Its caller repeats the call meanwhile.
+	stopRoundCount = 3
+	maxStopTimeout = 20 * time.Second
 	// If another history has written within recentWriteAge, a start watches the destination for a round and watchMargin.
 	recentWriteAge = time.Minute
 	watchMargin    = 500 * time.Millisecond
@@ -43,13 +46,13 @@ func (r *record) addKnownArchive(added knownArchive) {
 }
 
 // beginControl returns a scope that ends with the first call of finish, or else with onTimeout.
-func (c *coordinator) beginControl(onTimeout func()) (within scope, finish func()) {
+func (c *coordinator) beginControl(timeout time.Duration, onTimeout func()) (within scope, finish func()) {
 	within, c.isControlling = c.derive(), true
 	finish = func() {
 		within.cancel()
 		c.isControlling = false
 	}
-	within.after(controlTimeout, func() {
+	within.after(timeout, func() {
 		finish()
 		onTimeout()
 	})
@@ -77,7 +80,7 @@ func (c *coordinator) startBackup(request *jorvikv1.StartContinuousBackupRequest
 			"a backup to %s is running, with the recipient %q; stop it first", c.record.URL, c.record.Recipient))
 		return
 	}
-	within, finish := c.beginControl(func() {
+	within, finish := c.beginControl(controlTimeout, func() {
 		done(nil, status.Errorf(codes.FailedPrecondition, "%s did not answer within %v", request.Url, controlTimeout))
 	})
 	s := &startCall{scope: within, coordinator: c, target: destination{URL: request.Url, Recipient: request.Recipient}, finish: func(err error) {
@@ -249,8 +252,9 @@ func (c *coordinator) stopBackup(done statusCallback) {
 		c.service.Logger.Info("continuous backup stopped", "url", c.record.URL)
 		c.respondWhenSaved(done)
 	}
-	within, finish := c.beginControl(func() {
-		stop(cmp.Or(c.rounds.getError(), fmt.Sprintf("the servers did not finish within %v", controlTimeout)))
+	timeout := min(max(controlTimeout, stopRoundCount*c.rounds.roundDuration), maxStopTimeout).Round(time.Second)
+	within, finish := c.beginControl(timeout, func() {
+		stop(cmp.Or(c.rounds.getError(), fmt.Sprintf("the servers did not finish within %v", timeout)))
 	})
 	c.rounds.awaitPresent(within, func() {
 		finish()

@@ -77,6 +77,8 @@ func (c *coordinator) handleCall(request call, respond func(json.RawMessage)) {
 	switch done := newResponder[jorvikv1.ContinuousBackup](respond); {
 	case request.Restore != nil:
 		c.pollRestore(request.Restore, newResponder[jorvikv1.RestoreContinuousBackupResponse](respond))
+	case request.IsUnverified:
+		done(c.getStatus(), nil)
 	case request.Start == nil && !request.IsStop:
 		c.reportStatus(done)
 	case c.isControlling: // The caller repeats its request.

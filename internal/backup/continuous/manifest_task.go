@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// A manifest of more than maxSentObjectCount objects is written only by the coordinator, because each poll would carry it.
+	// Each poll carries a task's objects, so one with more than maxSentObjectCount runs only on the coordinator.
 	maxSentObjectCount = 4096
 	// objectCheckTimeout extends a task's timeout for each object.
 	objectCheckTimeout = 5 * time.Millisecond
@@ -31,7 +31,7 @@ func (c *coordinator) dispatchToVoter(within scope, sent task, done func(keyspac
 	if sent.Manifest != nil {
 		objectCount = len(sent.Manifest.Objects)
 	}
-	sent.Destination, sent.Timeout = c.record.destination, time.Duration(objectCount)*objectCheckTimeout
+	sent.Destination, sent.Timeout = c.record.destination, sent.Timeout+time.Duration(objectCount)*objectCheckTimeout
 	c.getLayout(within, func(layout *meta.Status) {
 		candidates, route := []keyspace.Address{c.service.Address}, layout.Meta
 		if route.Leader = cmp.Or(c.manifestWriter, route.Leader); objectCount <= maxSentObjectCount {
@@ -45,7 +45,7 @@ func (c *coordinator) dispatchToVoter(within scope, sent task, done func(keyspac
 // has a copy of the destination mounted, in which it finds the header and every object that it has written itself.
 func (c *coordinator) publishManifest(within scope, sent task, done func(*taskResult, error)) {
 	c.dispatchToVoter(within, sent, func(writer keyspace.Address, result *taskResult, err error) {
-		if err != nil || result.Conflict != "" || len(result.MissingNames) > 0 {
+		if err != nil || result.Conflict != "" || len(result.MissingNames) > 0 || result.IsProgressLost {
 			done(result, err)
 			return
 		}
@@ -92,13 +92,19 @@ func startManifestTask(s *Service, t *hostedTask, store objectstore.Store, done 
 		if err := archive.CheckID(ctx, store, t.Destination.BackupID); err != nil {
 			return err
 		}
-		if result.MissingNames, err = listMissingObjects(ctx, store, t.Manifest.Objects); err != nil || len(result.MissingNames) > 0 {
+		captures, err := readProgress(ctx, store, t, result)
+		if err != nil || result.IsProgressLost {
+			return err
+		}
+		manifest := *t.Manifest
+		manifest.Objects = append(listObjects(captures), manifest.Objects...)
+		if result.MissingNames, err = listMissingObjects(ctx, store, manifest.Objects); err != nil || len(result.MissingNames) > 0 {
 			return err
 		}
 		if err := archive.AcquireClaims(ctx, store, t.Claims); err != nil {
 			return result.takeConflict(err)
 		}
-		return archive.WriteManifest(ctx, store, t.Manifest)
+		return archive.WriteManifest(ctx, store, &manifest)
 	}, func(err error) { done(result, err) })
 }
 

@@ -19,6 +19,8 @@ type call struct {
 	Start   *jorvikv1.StartContinuousBackupRequest   `json:",omitzero"`
 	IsStop  bool                                     `json:",omitzero"`
 	Restore *jorvikv1.RestoreContinuousBackupRequest `json:",omitzero"`
+	// IsUnverified asks for the status without a request to the destination.
+	IsUnverified bool `json:",omitzero"`
 	// RequestID is that of a start or a stop, or 0.
 	RequestID uint64 `json:",omitzero"`
 }

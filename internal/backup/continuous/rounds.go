@@ -68,6 +68,8 @@ type rounds struct {
 	// extendedAt is when the last window was finished, and checkFailureCount counts the failed rounds since.
 	extendedAt        time.Duration
 	checkFailureCount int
+	// roundDuration is that of the last round without a failure.
+	roundDuration time.Duration
 	// presentTS is the oracle's last answer, or zero, and presentAt when it came.
 	presentTS keyspace.Timestamp
 	presentAt time.Duration
@@ -159,12 +161,16 @@ func getTimestamp(s *Service, within scope, done func(keyspace.Timestamp, error)
 	s.Coordinator.Read(0, nil, func(result txn.ReadResult) { respond(result.SnapshotTS, result.Err) })
 }
 
-// startRound takes its timestamp only once the destination answers, so one window covers a whole outage.
+// startRound uses its timestamp only if the destination answers, so one window covers a whole outage.
 func (r *rounds) startRound() {
 	r.nextRound = nil
 	startedAt, isResumed := r.service.Runtime.Now(), r.record.Chain.PendingEndTS != 0
 	finish := func(err error) {
-		delay := r.service.RoundInterval - (r.service.Runtime.Now() - startedAt)
+		duration := r.service.Runtime.Now() - startedAt
+		if err == nil && r.round.lastError == "" {
+			r.roundDuration = duration
+		}
+		delay := r.service.RoundInterval - duration
 		if err != nil { // The next attempt asks another server.
 			r.recordFailure(&r.round, err)
 			delay = min(delay, getRetryDelay(r.checkFailureCount))
@@ -173,6 +179,10 @@ func (r *rounds) startRound() {
 			delay = 0
 		}
 		r.nextRound = r.work.after(max(delay, 0), r.startRound)
+	}
+	selectEnd := r.selectEnd
+	if r.isEndVerified && r.checkFailureCount == 0 && !isResumed {
+		selectEnd = r.prefetchEnd()
 	}
 	r.round.setWait("the destination")
 	r.runCheck(r.work, func(err error) {
@@ -184,7 +194,7 @@ func (r *rounds) startRound() {
 				r.isEndVerified = true
 				r.startBase()
 			}
-			r.extendChain(finish)
+			r.extendChain(selectEnd, finish)
 		}
 	})
 }
@@ -241,7 +251,25 @@ func (r *rounds) selectEnd(done func(keyspace.Timestamp, error)) {
 	})
 }
 
-func (r *rounds) extendChain(done func(error)) {
+// prefetchEnd starts selectEnd, so that its delay overlaps the round's check. It returns a function that waits for the result.
+func (r *rounds) prefetchEnd() func(done func(keyspace.Timestamp, error)) {
+	var deliver func(done func(keyspace.Timestamp, error))
+	var waiter func(keyspace.Timestamp, error)
+	r.selectEnd(func(untilTS keyspace.Timestamp, err error) {
+		if deliver = func(done func(keyspace.Timestamp, error)) { done(untilTS, err) }; waiter != nil {
+			deliver(waiter)
+		}
+	})
+	return func(done func(keyspace.Timestamp, error)) {
+		if r.round.setWait("a timestamp"); deliver == nil {
+			waiter = done
+			return
+		}
+		deliver(done)
+	}
+}
+
+func (r *rounds) extendChain(selectEnd func(func(keyspace.Timestamp, error)), done func(error)) {
 	current := &r.record.Chain
 	if untilTS := current.PendingEndTS; untilTS != 0 {
 		r.runWindowJob(archive.Window{AfterTS: current.EndTS, UntilTS: untilTS}, &r.round, func(objects []archive.Object) {
@@ -250,7 +278,7 @@ func (r *rounds) extendChain(done func(error)) {
 		})
 		return
 	}
-	r.selectEnd(func(untilTS keyspace.Timestamp, err error) {
+	selectEnd(func(untilTS keyspace.Timestamp, err error) {
 		switch {
 		case err != nil:
 			done(err)
@@ -259,7 +287,7 @@ func (r *rounds) extendChain(done func(error)) {
 			r.finishWindow(untilTS, done)
 		default:
 			current.PendingEndTS = untilTS
-			r.extendChain(done)
+			r.extendChain(selectEnd, done)
 		}
 	})
 }

@@ -2,7 +2,6 @@ package continuous
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
-	"github.com/jorvik-market/jorvik/internal/backup/objectstore"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 )
 
@@ -90,14 +88,10 @@ func (c *coordinator) reportStatus(done statusCallback) {
 	}
 	within.after(verifyTimeout, finish)
 	runCheck := func(sent check, next func(checkResult)) {
-		var result checkResult
-		c.service.useStore(within, record.URL, func(ctx context.Context, store objectstore.Store) (err error) {
-			result, err = sent.run(ctx, store, record.BackupID)
-			return err
-		}, func(err error) {
+		c.runManifestTask(within, task{Check: &sent}, func(result *taskResult, err error) {
 			if err == nil {
 				failure = result.Conflict
-				next(result)
+				next(result.checkResult)
 				return
 			}
 			if failure = "the recoverable times are unverified: " + getErrorMessage(err); getErrorCode(err) == codes.DataLoss {

@@ -50,6 +50,8 @@ type task struct {
 	Manifest    *archive.Manifest `json:",omitzero"`
 	Claims      []archive.Claim   `json:",omitzero"`
 	Check       *check            `json:",omitzero"`
+	// Progress is read or written for Window. With a Manifest, it has the objects that the manifest lacks.
+	Progress *progressRequest `json:",omitzero"`
 	// IsRepeat marks a capture that must not reuse the objects of an earlier one.
 	IsRepeat bool `json:",omitzero"`
 	// Timeout bounds the write of one object. A restore has none.
@@ -62,7 +64,7 @@ func (t *task) getKind() taskKind {
 		return kindRestore
 	case t.Check != nil && t.Check.AuditedTS != 0:
 		return kindAudit
-	case t.Manifest != nil || t.Check != nil:
+	case t.Manifest != nil || t.Check != nil || t.Progress != nil:
 		return kindManifest
 	case t.Window.IsBase():
 		return kindBase
@@ -84,6 +86,9 @@ type taskResult struct {
 	Objects []archive.Object `json:",omitzero"`
 	// MissingNames are the objects for lack of which the task has not written its manifest.
 	MissingNames []string `json:",omitzero"`
+	// Captures are those that a task has read. IsProgressLost is set if one of their objects is missing or damaged.
+	Captures       []archive.Capture `json:",omitzero"`
+	IsProgressLost bool              `json:",omitzero"`
 	// LongestRequest is the duration of the slowest write.
 	LongestRequest time.Duration `json:",omitzero"`
 }
@@ -217,6 +222,8 @@ func (s *Service) startTask(t *hostedTask) {
 		startRestoreTask(s, t, retryingStore{store}, finish)
 	case t.Manifest != nil:
 		startManifestTask(s, t, store, finish)
+	case t.Progress != nil:
+		startProgressTask(s, t, store, finish)
 	case t.Check != nil:
 		startCheckTask(s, t, store, finish)
 	default:

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/jorvik-market/jorvik/internal/backup/archive"
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
@@ -25,6 +26,8 @@ type windowJob struct {
 	captures []capture
 	// saving ends when the saved captures are given up.
 	saving scope
+	// savedCount is the number of captures that the record's serials have.
+	savedCount int
 	// waits describes the step of each open range, by its start.
 	waits map[keyspace.Position]string
 	// repeatCount counts the manifests whose objects were incomplete.
@@ -115,28 +118,35 @@ func (j *windowJob) captureRange(keys keyspace.Range, shard *meta.ShardStatus, r
 
 func (j *windowJob) writeManifest(failureCount int) {
 	r, manifest := j.rounds, j.manifest
-	for _, finished := range j.captures {
-		manifest.Objects = append(manifest.Objects, finished.Objects...)
+	objects := listObjects(j.listCaptures(0))
+	sent := task{Manifest: &manifest, Window: manifest.Window}
+	if manifest.Objects = objects; len(objects) > maxSentObjectCount { // The writer reads the saved ones itself.
+		manifest.Objects, sent.Progress = listObjects(j.listCaptures(j.savedCount)), &progressRequest{ReadSerials: j.health.saved.Serials}
+		sent.Timeout = time.Duration(len(objects)) * objectCheckTimeout
 	}
 	manifest.AwaitsBase = !manifest.IsBase() && r.record.Chain.BaseTS == 0
 	r.claimWindow(manifest.Window, func(claims []archive.Claim) {
 		if manifest.ClaimToken = r.record.Lineage.LastClaim.Token; manifest.IsBase() {
 			manifest.ClaimToken = r.record.Chain.BaseToken
 		}
-		r.coordinator.publishManifest(j.scope, task{Manifest: &manifest, Claims: claims}, func(result *taskResult, err error) {
+		sent.Claims = claims
+		r.coordinator.publishManifest(j.scope, sent, func(result *taskResult, err error) {
 			switch {
 			case err != nil:
 				r.recordFailure(j.health, err)
 				j.retry(failureCount, func() { j.writeManifest(failureCount + 1) })
 			case result.Conflict != "":
 				r.halt(result.Conflict)
+			case result.IsProgressLost:
+				j.restartSaving(0)
+				j.retry(failureCount, func() { j.writeManifest(failureCount + 1) })
 			case len(result.MissingNames) > 0:
 				j.retry(j.repeatCount, func() { j.repeatCaptures(result.MissingNames) })
 				j.repeatCount++
 			default:
 				r.record.Lineage.closeClaims(claims)
 				j.cancel()
-				j.done(manifest.Objects)
+				j.done(objects)
 			}
 		})
 	})
@@ -156,7 +166,6 @@ func (j *windowJob) repeatCaptures(missingNames []string) {
 		}
 		return false
 	})
-	j.health.saved.Serials = nil
 	j.restartSaving(0)
 }
 

@@ -84,7 +84,7 @@ func (g *Gateway) fetchBackupWarning() string {
 	ctx, cancel := context.WithTimeout(context.Background(), statisticsTimeout)
 	defer cancel()
 	backup, _ := awaitResult(ctx, func(done func(*jorvikv1.ContinuousBackup, error)) {
-		continuous.Client{Metadata: g.metadata}.Get(nil, done)
+		continuous.Client{Metadata: g.metadata}.GetUnverified(done)
 	})
 	return status.FormatBackupWarning(backup)
 }

@@ -83,7 +83,7 @@ func newBackupStopCommand() *cobra.Command {
 	return newClientCommand(&cobra.Command{
 		Use:   "stop",
 		Short: "End the continuous backup",
-		Long: `Wait up to 6 s for the changes until now to be written, end the continuous backup, and show which times
+		Long: `Wait up to 6 s (20 s on a slow destination) for the changes until now, end the backup, and show which times
 it can restore. It exits with 1 if it has ended without the latest changes, and so does each repeat.
 It deletes nothing.`,
 		Example: "  jorvik backup stop",
