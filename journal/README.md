@@ -16,6 +16,7 @@ of its day; [docs/](../docs/) describes today's. [bugs/](bugs/) has one report f
 - [Hot keys: escrow locks against the alternatives](hot-keys.md)
 - [Storms: many orders that need one key](storms.md)
 - [Reserved stock: no order waits for a selling item](stock-reserved.md)
+- [Which locks may reject an order](reserving-locks.md)
 - [Revocations, blocks and shortfalls](corrections.md)
 - [The ledger](ledger.md)
 - [Time](time.md)

@@ -25,6 +25,7 @@ The coordinator needed no change: before it refuses a capture it reads the order
 ## What remains
 
 After such a loss, an answered capture and one that was sent just after `expires_at` and never answered have the same locks. Both commit.
+The exact option [was built later](bugs/bug-late-capture-commits-after-accepted-loss.md), and removes that.
 
 ## Verification
 

@@ -86,13 +86,17 @@ func TestAnsweredRejectionRejectsNoOtherOrder(t *testing.T) {
 }
 
 func TestRepeatsOfCommittedOrdersRejectNoOtherOrder(t *testing.T) {
-	const stock = 20
-	runLastUnitsTrace(t, stock, func(o *overload) {
-		for index := range soldCount {
-			o.gateways[0].service.PlaceOrder(newLampOrder(formatID("sold", index), index), ignorePlacement)
-		}
-		o.requireCommits("last", stock, false)
-	})
+	t.Parallel()
+	for _, stock := range []int{5, 20} { // The first locks on 20 units are not yet scarce.
+		t.Run(fmt.Sprint("stock=", stock), func(t *testing.T) {
+			runLastUnitsTrace(t, int64(stock), func(o *overload) {
+				for index := range soldCount {
+					o.gateways[0].service.PlaceOrder(newLampOrder(formatID("sold", index), index), ignorePlacement)
+				}
+				o.requireCommits("last", stock, false)
+			})
+		})
+	}
 }
 
 func TestConcurrentSendsOfEachOrderSellEveryUnit(t *testing.T) {
