@@ -50,7 +50,7 @@ func (e *Evaluator) commitLock(lock *Lock, commitTS keyspace.Timestamp, now time
 		}
 		e.commits.add(lock.StartTS, commitTS, now)
 		e.sales.addCommit(lock, now)
-		if lock.isStockDecrement && (row.reservingLocks != nil || row.WaiterCount > 0) {
+		if lock.isStockDecrement && (row.reservingLocks != nil || row.standby != nil || row.WaiterCount > 0) {
 			e.endReservation(row, lock.GetPrimary())
 		}
 	} else if lock.kind.IsExclusiveChange() {

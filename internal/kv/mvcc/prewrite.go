@@ -91,7 +91,10 @@ func (e *Evaluator) checkCondition(row *Row, command *kv.Command, now time.Durat
 func (e *Evaluator) checkCommand(row *Row, command *kv.Command, request *kv.Lock, now time.Duration) kv.Status {
 	status := e.applyGate(row, command, e.checkLock(row, request))
 	if status == MustWait && e.failsAsReserved(row, command, now) {
-		return kv.StatusReserved
+		status = kv.StatusReserved
+	}
+	if row.standby != nil && status != MustWait {
+		row.removeStandby(command.GetPrimary())
 	}
 	return status
 }

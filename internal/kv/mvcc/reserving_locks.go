@@ -45,6 +45,10 @@ func (r *reservingLocks) sumOtherUnits(primary []byte) uint64 {
 	return r.units
 }
 
+func (r *reservingLocks) hasOrder(primaryHash uint64) bool {
+	return r != nil && r.byPrimary[primaryHash] != nil
+}
+
 func (r *reservingLocks) removeLock(lock *Lock) {
 	if r == nil || r.units == 0 {
 		return
@@ -55,7 +59,7 @@ func (r *reservingLocks) removeLock(lock *Lock) {
 }
 
 func (r *reservingLocks) removeOrder(primaryHash uint64) {
-	if r != nil && r.byPrimary[primaryHash] != nil {
+	if r.hasOrder(primaryHash) {
 		r.units -= r.byPrimary[primaryHash].getDecrement()
 		delete(r.byPrimary, primaryHash)
 	}
@@ -92,6 +96,7 @@ func (e *Evaluator) addReservation(lock *Lock) {
 func (e *Evaluator) endReservation(row *Row, primary []byte) {
 	primaryHash := hashKey(primary)
 	row.reservingLocks.removeOrder(primaryHash)
+	row.removeStandby(primary)
 	e.decidedOrders.add(row.hash ^ primaryHash)
 }
 

@@ -133,7 +133,7 @@ func (m *stockModel) settleLock(index int) {
 		}
 		return
 	}
-	if row := m.evaluator.rows.find(ruleKey, hashKey(ruleKey)); lock.IsStockDecrement() && row.reservingLocks != nil {
+	if row := m.evaluator.rows.find(ruleKey, hashKey(ruleKey)); lock.IsStockDecrement() && (row.reservingLocks != nil || row.standby != nil) {
 		m.decided[string(lock.Primary)] = true
 		delete(m.reserving, string(lock.Primary))
 	}
@@ -183,6 +183,41 @@ func TestOrdersFailOnceEnoughOthersWaitForALockThatReservesNothing(t *testing.T)
 	}
 	require.Equal(t, kv.StatusReserved, h.sendPlacement(clock))
 	require.Equal(t, MustWait, h.sendPlacementOf(clock, makeKey("first")))
+}
+
+func TestStandbyOrdersCountOnlyWhileTheyCanTakeAUnit(t *testing.T) {
+	const orderCount = 3 * spareStandbyCount
+	for name, leave := range map[string]func(*harness, *keyspace.Timestamp, []byte){
+		"rejected": func(h *harness, clock *keyspace.Timestamp, primary []byte) {
+			require.Equal(h.t, MustWait, h.sendPlacementOf(clock, primary))
+			h.evaluate(newEndReservation(primary))
+			require.Equal(h.t, MustWait, h.sendPlacementOf(clock, primary), "a second send")
+		},
+		"possible repeat": func(h *harness, clock *keyspace.Timestamp, primary []byte) {
+			*clock += 2
+			command := decrement(*clock, 1)
+			command.Op, command.Primary, command.MayExhaust, command.MayBeRepeat = kv.OpPrewriteFirst, primary, true, true
+			require.Equal(h.t, MustWait, h.evaluate(command).Status)
+		},
+		"granted": func(h *harness, clock *keyspace.Timestamp, primary []byte) {
+			require.Equal(h.t, MustWait, h.sendPlacementOf(clock, primary))
+			*clock += 2
+			h.evaluate(increment(*clock, 1))
+			h.evaluate(commit(*clock, *clock+1))
+			require.Equal(h.t, ok, h.sendPlacementOf(clock, primary))
+			require.Equal(h.t, MustWait, h.sendPlacementOf(clock, primary), "a second send")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, clock := newSellingCounter(t, 1)
+			require.Equal(t, ok, h.sendPlacementOf(clock, makeKey("orphan")))
+			h.evaluate(newEndReservation(makeKey("orphan")))
+			for index := range orderCount {
+				leave(h, clock, makeKey(fmt.Sprint("standby ", index)))
+			}
+			require.Equal(t, MustWait, h.sendPlacement(clock))
+		})
+	}
 }
 
 func TestCounterIsSellingWhileItsLocksMostlyCommit(t *testing.T) {

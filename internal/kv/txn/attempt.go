@@ -259,7 +259,7 @@ func (a *attempt) handlePrewrite(index int, reply *kv.Reply) {
 		a.handleDeferredLock(index)
 		return
 	}
-	if a.retryCount == 0 && (reply.Slot != 0 || !reply.WasResent) {
+	if a.retryCount == 0 && reply.Status.IsFailedCondition() && (reply.Slot != 0 || !reply.WasResent) {
 		a.keys[index].mayBeReserved = false // No copy of the prewrite can get a lock.
 	}
 	if reply.WasResent && index > 0 {
