@@ -65,7 +65,7 @@ func (l *leader) describeCluster() placement.Cluster {
 	now := l.runtime.Now()
 	cluster := placement.Cluster{
 		Nodes: l.describeNodes(), Shards: make([]placement.Shard, len(l.state.Shards)),
-		Tables: l.state.Tables, SplitSizeBytes: l.config.SplitSizeBytes,
+		Tables: l.state.Tables, SplitSizeBytes: l.config.SplitSizeBytes, KeptMetaVoterCount: l.state.KeptMetaVoterCount,
 	}
 	for i := range l.state.Shards {
 		record, shard := &l.state.Shards[i], &cluster.Shards[i]

@@ -229,7 +229,8 @@ func (l *leader) decommission(r *decommissionRequest) error {
 	if !r.IsCancel && !node.IsDecommissioning && remaining < placement.ReplicationFactor {
 		return fmt.Errorf("%w: %d nodes would remain, but a shard needs %d; add a node first", ErrRefused, remaining, placement.ReplicationFactor)
 	}
-	l.propose(command{Decommission: r})
+	voterCount := placement.GetVoterCount(keyspace.MetaShardID, l.state.countActiveNodes(), l.state.KeptMetaVoterCount)
+	l.propose(command{Decommission: r, MetaVoterCount: voterCount})
 	if !r.IsCancel {
 		l.pendingDecommissions[r.Address]++
 		l.group.Confirm(func() { l.pendingDecommissions[r.Address]-- })

@@ -154,7 +154,7 @@ func (l *leader) checkRecovery(s *session, answer *heartbeatReply) {
 		shard := &l.state.Shards[i]
 		index := slices.IndexFunc(shard.Replicas, func(r keyspace.Replica) bool { return r.Address == node.Address })
 		if index < 0 {
-			if !node.IsDecommissioning && len(shard.Replicas) < placement.GetVoterCount(shard.ID, activeNodeCount) && l.findLeadership(shard) != nil {
+			if !node.IsDecommissioning && len(shard.Replicas) < placement.GetVoterCount(shard.ID, activeNodeCount, l.state.KeptMetaVoterCount) && l.findLeadership(shard) != nil {
 				answer.Recovering = shard.ID
 			}
 			continue

@@ -37,6 +37,8 @@ type state struct {
 	Timers timers          `json:",omitzero"`
 	// Periods are the collector's.
 	Periods []retentionPeriod `json:",omitzero"`
+	// KeptMetaVoterCount is placement.Cluster.KeptMetaVoterCount.
+	KeptMetaVoterCount int `json:",omitzero"`
 }
 
 // NodeRecord is the current identity at an address. A replica at that address with
@@ -72,6 +74,8 @@ type command struct {
 	Loss           lossRecord             `json:",omitzero"`
 	Timers         *timers                `json:",omitzero"`
 	Period         *periodChange          `json:",omitzero"`
+	// MetaVoterCount is the metadata group's target size before Decommission. The entries of earlier releases lack it.
+	MetaVoterCount int `json:",omitzero"`
 }
 
 type initialization struct {
@@ -95,6 +99,13 @@ func (s *state) apply(c command) {
 		if node := s.findNode(c.Decommission.Address); node != nil {
 			node.IsDecommissioning = !c.Decommission.IsCancel
 		}
+	}
+	if c.MetaVoterCount != 0 {
+		nodes := make([]placement.Node, len(s.Nodes))
+		for i, node := range s.Nodes {
+			nodes[i] = node.ToPlacement()
+		}
+		s.KeptMetaVoterCount = placement.GetKeptMetaVoterCount(c.MetaVoterCount, nodes)
 	}
 	for _, reported := range c.Shards {
 		s.MergeShard(reported)

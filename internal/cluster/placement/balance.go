@@ -15,9 +15,24 @@ const (
 	leaderCountThreshold  = 1
 )
 
-// canBalance reports whether optional work on the shard may start now.
+// canBalance reports whether a split or a move of the shard may start now. That takes only a caught-up quorum, because a
+// voter may stay slow or full for ever. A voter that is down delays it, since that one soon returns or is demoted.
 func (s *shardState) canBalance() bool {
-	return !slices.ContainsFunc(s.voters, func(m member) bool { return !m.node.canBalance() || m.isLagging })
+	currentCount := 0
+	for _, voter := range s.voters {
+		if voter.node.Health < Live || voter.node.hasOtherWork() {
+			return false
+		}
+		if voter.node.Health == Stable && !voter.node.HasDiskFault && !voter.isLagging {
+			currentCount++
+		}
+	}
+	return currentCount > (len(s.voters)+len(s.unregistered))/2
+}
+
+// hasDistinctZones reports whether no two voters share a zone.
+func (s *shardState) hasDistinctZones() bool {
+	return !slices.ContainsFunc(s.voters, func(m member) bool { return countInZone(s.voters, m.node.Zone) > 1 })
 }
 
 // isImprovement reports whether moving shard from source to target evens out the load.
@@ -27,9 +42,10 @@ func isImprovement(source, target *load, shard *shardState, countThreshold int) 
 }
 
 // planSplit halves a shard that is too large, or that is more than one and a half
-// times as wide as the node count calls for.
+// times as wide as the node count calls for. A faulty disk could not store the child, so its voter moves first.
 func (p *planner) planSplit(shard *shardState) {
-	if shard.getWidth() < 2 || len(shard.learners) > 0 || !shard.canBalance() {
+	if shard.getWidth() < 2 || len(shard.learners) > 0 || !shard.canBalance() ||
+		slices.ContainsFunc(shard.voterNodes, func(node *Node) bool { return node.HasDiskFault }) {
 		return
 	}
 	isTooWide := slices.ContainsFunc(p.Tables, func(spec TableSpec) bool {
@@ -66,7 +82,7 @@ func (p *planner) planMove(shard *shardState) {
 }
 
 // planMetaSpread moves a voter of the metadata group out of a zone that has too many, or off a node that loses CPU. Every
-// order needs that group, so it does not wait for a node that is degraded, or that takes part in other balancing.
+// order needs that group, so it does not wait for a node that takes part in other balancing.
 func (p *planner) planMetaSpread(shard *shardState) {
 	if shard.ID == keyspace.MetaShardID && len(shard.voters) == shard.expectedVoterCount && len(shard.learners) == 0 &&
 		!slices.ContainsFunc(shard.voters, func(m member) bool { return !shard.canUse(m.node) }) {
@@ -78,7 +94,9 @@ func (p *planner) beginMove(shard *shardState, isAvailable func(*nodeState) bool
 	source := chooseRemoval(shard, shard.voters)
 	others := slices.DeleteFunc(slices.Clone(shard.voters), func(m member) bool { return m.ID == source.ID })
 	target := p.chooseTarget(shard, others, func(node *nodeState) bool {
-		return isAvailable(node) && shard.canMoveTo(node) && p.isUsefulTarget(shard, node)
+		// A voter with a disk fault leaves whatever its zone, and that fault may be brief.
+		concentratesVoters := source.node.HasDiskFault && countInZone(others, node.Zone) > countInZone(others, source.node.Zone)
+		return isAvailable(node) && !concentratesVoters && shard.canMoveTo(node) && p.isUsefulTarget(shard, node)
 	})
 	if target != nil {
 		p.addLearner(shard, target).IsBalancing = true
@@ -93,6 +111,10 @@ func (p *planner) isUsefulTarget(shard *shardState, target *nodeState) bool {
 			if order := cmp.Compare(remainingCount, countInZone(shard.voters, target.Zone)); order != 0 {
 				return order > 0
 			}
+		}
+		// For load, a slow target replaces only a slow voter. The zones then determine that chooseRemoval selects that voter.
+		if target.IsInBackoff && (!source.node.IsInBackoff || source.node.Zone != target.Zone || !shard.hasDistinctZones()) {
+			return false
 		}
 		return p.isSteadierMetaVoter(shard, source.node, target) ||
 			shard.ID != keyspace.MetaShardID && isImprovement(&source.node.replicas, &target.replicas, shard, replicaCountThreshold)
@@ -110,7 +132,7 @@ func (p *planner) planTransfer(shard *shardState) {
 		return
 	}
 	candidates := shard.listLeaderCandidates(needsSlowVoters)
-	if slices.ContainsFunc(candidates, func(m member) bool { return !m.node.canBalanceLeaders() || m.isLagging }) {
+	if slices.ContainsFunc(candidates, func(m member) bool { return !m.node.canBalance() || m.isLagging }) {
 		return
 	}
 	// The leader would refuse a voter that cannot reach another, in every round.

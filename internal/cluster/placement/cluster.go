@@ -21,8 +21,9 @@ import (
 const (
 	// ReplicationFactor is the number of voters of a data shard.
 	ReplicationFactor = 3
-	// largeClusterNodeCount is the size from which the metadata group has five voters.
+	// largeClusterNodeCount is the size from which the metadata group has largeMetaVoterCount voters.
 	largeClusterNodeCount = 9
+	largeMetaVoterCount   = 5
 	// maxShardsForNodeCount caps the shards that a table gets for the node count
 	// alone. That many carry millions of orders a second, and more would only shrink
 	// the batches (journal/scale.md). Splits by size go beyond it.
@@ -45,12 +46,29 @@ func (t TableSpec) getShardCount(nodeCount int) int {
 	return min(count, maxShardsForNodeCount)
 }
 
-// GetVoterCount returns the number of voters that a shard should have.
-func GetVoterCount(id keyspace.ShardID, nodeCount int) int {
-	if id == keyspace.MetaShardID && nodeCount >= largeClusterNodeCount {
-		return 5
+// GetVoterCount returns the number of voters that a shard should have. keptMetaVoterCount is Cluster.KeptMetaVoterCount.
+func GetVoterCount(id keyspace.ShardID, nodeCount, keptMetaVoterCount int) int {
+	if id == keyspace.MetaShardID && (nodeCount >= largeClusterNodeCount || keptMetaVoterCount == largeMetaVoterCount) {
+		return largeMetaVoterCount
 	}
 	return ReplicationFactor
+}
+
+// GetKeptMetaVoterCount returns the size that a metadata group of voterCount voters keeps on nodes after a decommission.
+// It shrinks only if nodes cannot hold that many voters with a minority in each zone, because a shrinking group
+// passes through four voters, which in three zones do not survive every zone's failure.
+func GetKeptMetaVoterCount(voterCount int, nodes []Node) int {
+	capacity, zoneCounts := 0, map[string]int{}
+	for _, node := range nodes {
+		if !node.IsDecommissioning && zoneCounts[node.Zone] < voterCount/2 {
+			zoneCounts[node.Zone]++
+			capacity++
+		}
+	}
+	if capacity < voterCount {
+		return ReplicationFactor
+	}
+	return voterCount
 }
 
 // Health is how far a node can be relied on. Higher is better.
@@ -76,8 +94,8 @@ type Node struct {
 	IsDecommissioning bool
 	// IsRateLimited excludes a node from balancing because it recently took part.
 	IsRateLimited bool
-	// IsInBackoff excludes a node from balancing because it is degraded, or recently was.
-	// It still gets leaderships while the other voters are overloaded.
+	// IsInBackoff marks a node that is degraded, or recently was. It gets leaderships only while
+	// the other voters are overloaded, and takes over no faster node's replica merely for load.
 	IsInBackoff bool
 	// IsSilent marks a degraded node that does not answer most of its observers.
 	IsDegraded, IsSilent bool
@@ -120,6 +138,8 @@ type Cluster struct {
 	Tables []TableSpec
 	// SplitSizeBytes is the size above which a shard splits.
 	SplitSizeBytes int64
+	// KeptMetaVoterCount is the result of GetKeptMetaVoterCount at the last decommission, or zero.
+	KeptMetaVoterCount int
 }
 
 // Step is a change and the node that must run it. The ChildID of a split is left

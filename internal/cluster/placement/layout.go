@@ -19,7 +19,7 @@ func NewMetaDescriptor(nodes []Node) keyspace.Descriptor {
 	remaining := slices.Clone(nodes)
 	var voters []Node
 	zoneCounts := map[string]int{}
-	for len(remaining) > 0 && len(voters) < GetVoterCount(keyspace.MetaShardID, len(nodes)) {
+	for len(remaining) > 0 && len(voters) < GetVoterCount(keyspace.MetaShardID, len(nodes), 0) {
 		next := slices.MinFunc(remaining, func(a, b Node) int { return cmp.Compare(zoneCounts[a.Zone], zoneCounts[b.Zone]) })
 		remaining = slices.DeleteFunc(remaining, func(node Node) bool { return node.ID == next.ID })
 		voters = append(voters, next)

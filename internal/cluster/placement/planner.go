@@ -107,11 +107,9 @@ func (n *nodeState) mustBeReplaced() bool {
 	return n.Health == Dead || n.IsDecommissioning || n.HasFailedDisk
 }
 
-func (n *nodeState) canBalance() bool { return n.canBalanceLeaders() && !n.IsInBackoff }
+func (n *nodeState) canBalance() bool { return n.Health == Stable && !n.hasOtherWork() }
 
-func (n *nodeState) canBalanceLeaders() bool {
-	return n.Health == Stable && !n.IsDecommissioning && !n.IsRateLimited && !n.isBusy
-}
+func (n *nodeState) hasOtherWork() bool { return n.IsDecommissioning || n.IsRateLimited || n.isBusy }
 
 func newPlanner(cluster Cluster) *planner {
 	p := &planner{Cluster: cluster}
@@ -150,7 +148,7 @@ func newPlanner(cluster Cluster) *planner {
 }
 
 func (p *planner) addShard(shard Shard, nodesByAddress map[keyspace.Address]*nodeState) {
-	state := &shardState{Shard: shard, expectedVoterCount: GetVoterCount(shard.ID, p.activeNodeCount)}
+	state := &shardState{Shard: shard, expectedVoterCount: GetVoterCount(shard.ID, p.activeNodeCount, p.KeptMetaVoterCount)}
 	p.shards = append(p.shards, state)
 	state.IsChanging = shard.IsChanging || shard.Replacement.IsInProgress() // Its leader completes a replacement.
 	isMoving := state.IsChanging

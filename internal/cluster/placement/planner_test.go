@@ -99,7 +99,7 @@ func requireHealthy(t *testing.T, cluster *Cluster) {
 			require.False(t, r.IsLearner, "shard %d", shard.ID)
 			zones[usable[r.NodeID].Zone] = true
 		}
-		require.Len(t, shard.Replicas, min(GetVoterCount(shard.ID, activeCount), len(usable)), "shard %d", shard.ID)
+		require.Len(t, shard.Replicas, min(GetVoterCount(shard.ID, activeCount, cluster.KeptMetaVoterCount), len(usable)), "shard %d", shard.ID)
 		require.Len(t, zones, min(len(shard.Replicas), len(usableZones)), "shard %d", shard.ID)
 		widths[shard.Range.Start.Table()] += shard.Range.End - shard.Range.Start
 	}

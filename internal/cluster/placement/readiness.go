@@ -30,10 +30,11 @@ func ListBalanceWaits(cluster Cluster) []string {
 	}
 	var waits []string
 	cluster.Nodes = slices.Clone(cluster.Nodes)
+	isDistant := findDistantZones(cluster.Nodes)
 	for i := range cluster.Nodes {
 		node := &cluster.Nodes[i]
 		node.IsRateLimited = false
-		if reason := explainNodeWait(node, isMember[node.Address]); reason != "" {
+		if reason := explainNodeWait(node, isMember[node.Address], isDistant[node.Zone]); reason != "" {
 			waits = append(waits, fmt.Sprintf("node %s %s", node.Address, reason))
 		}
 	}
@@ -46,8 +47,26 @@ func ListBalanceWaits(cluster Cluster) []string {
 	return waits
 }
 
+// findDistantZones returns the zones whose live nodes all answer but are degraded, which never ends if distance is the cause.
+// It omits a zone with one such node, which looks the same as a slow server, and returns none if every zone is degraded.
+func findDistantZones(nodes []Node) map[string]bool {
+	degradedCounts, hasOtherNodes := map[string]int{}, map[string]bool{}
+	for _, node := range nodes {
+		if node.Health >= Live && node.IsDegraded && !node.IsSilent {
+			degradedCounts[node.Zone]++
+		} else if node.Health >= Live {
+			hasOtherNodes[node.Zone] = true
+		}
+	}
+	isDistant := map[string]bool{}
+	for zone, count := range degradedCounts {
+		isDistant[zone] = count > 1 && !hasOtherNodes[zone] && len(hasOtherNodes) > 0
+	}
+	return isDistant
+}
+
 // explainNodeWait returns why node is not healthy or is left out of balancing, or an empty string if it is neither, or Plan will never use it.
-func explainNodeWait(node *Node, hasReplicas bool) string {
+func explainNodeWait(node *Node, hasReplicas, isInDistantZone bool) string {
 	switch {
 	case !hasReplicas && (node.Health == Dead || node.IsDecommissioning):
 		return ""
@@ -61,7 +80,7 @@ func explainNodeWait(node *Node, hasReplicas bool) string {
 		return "has damaged replicas"
 	case node.Health == Live:
 		return "is not ready, or has only just become ready"
-	case node.IsInBackoff:
+	case node.IsInBackoff && !isInDistantZone:
 		return "is degraded, or recently was"
 	case len(node.SilentPeers) > 0:
 		return fmt.Sprintf("gets no heartbeats from %v", node.SilentPeers)

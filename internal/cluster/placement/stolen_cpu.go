@@ -34,7 +34,7 @@ func compareForMetaGroup(shard *shardState, a, b *nodeState) int {
 // isSteadierMetaVoter reports whether target should replace source in the metadata group. Only a voter
 // that is worse than most nodes is replaced, so the group does not follow the very best node around.
 func (p *planner) isSteadierMetaVoter(shard *shardState, source, target *nodeState) bool {
-	if shard.ID != keyspace.MetaShardID || !p.isGathering() || !target.canBalance() || !source.losesMoreCPUThan(target) {
+	if shard.ID != keyspace.MetaShardID || !p.isGathering() || !target.canBalance() || target.IsInBackoff || !source.losesMoreCPUThan(target) {
 		return false
 	}
 	steadierCount := 0

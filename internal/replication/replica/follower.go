@@ -20,6 +20,8 @@ const (
 	// maxLearnerLag while it lacks only entries that are on their way.
 	shortLearnerLag = 12
 	maxLearnerLag   = 100
+	// A voter that keeps up may trail by maxVoterLag retry intervals, which cover any round trip below health.SlowLinkDelay.
+	maxVoterLag = 12
 )
 
 // follower is a leader's state for one other member.
@@ -136,6 +138,13 @@ func (r *replica) isCaughtUp(f *follower) bool {
 		}
 	}
 	return f.isReplicating && f.match >= requiredIndex && f.unansweredCount <= maxUnansweredCount && !r.goneReplicas[f.ID]
+}
+
+// isKeepingUp reports that f is caught up, or is a voter that trails by no more than the round trip to a distant zone.
+// Its group can rely on such a voter for a quorum, although it cannot take over the leadership under load.
+func (r *replica) isKeepingUp(f *follower) bool {
+	return r.isCaughtUp(f) || !f.IsLearner && f.isReplicating && !r.goneReplicas[f.ID] &&
+		f.match >= r.leadership.pastCommits[maxVoterLag] && f.unansweredCount <= maxVoterLag
 }
 
 // isAwaited reports that f owes a response and may be expected to send it.

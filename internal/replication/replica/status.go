@@ -53,7 +53,7 @@ type FollowerStatus struct {
 	LagEntries uint64
 	// IsLive reports that its node sends heartbeats and has a healthy disk.
 	IsLive bool
-	// IsCaughtUp reports that it can be promoted, or take over leadership.
+	// IsCaughtUp reports that a learner can be promoted, or that a voter trails by no more than a long round trip.
 	IsCaughtUp bool
 	// IsLost reports that it will never return: its data is corrupt or absent, or
 	// its address has a new node identity. Placement must remove it.
@@ -152,7 +152,7 @@ func (r *replica) publishState() {
 	if r.leadership != nil {
 		for _, f := range r.leadership.followers {
 			r.publishedFollowers = append(r.publishedFollowers, publishedFollower{
-				f.Replica, f.match, r.isCaughtUp(f), r.isFollowerStalled(f), r.goneReplicas[f.ID], r.isSendSuppressed(f.ID),
+				f.Replica, f.match, r.isKeepingUp(f), r.isFollowerStalled(f), r.goneReplicas[f.ID], r.isSendSuppressed(f.ID),
 			})
 		}
 	}
