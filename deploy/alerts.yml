@@ -4,6 +4,7 @@
 # A sale lasts ten minutes, so each group has its own interval, and a lasting fault fires within that time.
 # A counter may rise before a process's first scrape, where increase() misses it. A rule for one
 # event therefore also fires for any count of a process that has started in the last ten minutes.
+# The metadata leader's gauges are 0 while that leader changes. max_over_time keeps that from restarting a rule's wait.
 groups:
   - name: jorvik-availability
     interval: 5s
@@ -27,7 +28,7 @@ groups:
           summary: "No gateway is ready, so no order can be placed. The /readyz of each names the cause."
       - alert: JorvikLastingCondition
         # A restart or a move has such conditions for a while.
-        expr: max by (code) (jorvik_conditions) > 0
+        expr: max by (code) (max_over_time(jorvik_conditions[30s])) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -58,7 +59,7 @@ groups:
           summary: "{{ $labels.instance }} has found the cluster in an earlier state. Do not stop it, and see CLUSTER_ROLLED_BACK in the runbook."
       - alert: JorvikShardsUnderReplicated
         # Every restart raises the gauge until the node has caught up and votes again.
-        expr: max(jorvik_meta_under_replicated_shards) > 0
+        expr: max(max_over_time(jorvik_meta_under_replicated_shards[30s])) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -76,7 +77,7 @@ groups:
         annotations:
           summary: "The link from {{ $labels.instance }} to {{ $labels.server }} is slow or broken, so its requests go through another server."
       - alert: JorvikMajorityInOneZone
-        expr: max(jorvik_meta_single_zone_shards) > 0
+        expr: max(max_over_time(jorvik_meta_single_zone_shards[30s])) > 0
         for: 5m30s
         labels: {severity: warning}
         annotations:
@@ -165,7 +166,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has not read all its blocks within --scrub-interval. Read its log, and run jorvik node verify."
       - alert: JorvikBackupLagging
-        expr: max(jorvik_backup_lag_seconds) > 30
+        expr: max(max_over_time(jorvik_backup_lag_seconds[30s])) > 30
         for: 2m
         labels: {severity: critical}
         annotations:

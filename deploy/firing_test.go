@@ -20,6 +20,8 @@ import (
 const (
 	constantOne = "1+0x1000"
 	increasing  = "0+1x1000"
+	// interrupted is a lasting fault under a metadata leader that changes every 100 s.
+	interrupted = "31+0x17 0 0 31+0x17 0 0 31+0x17 0 0 31+0x17 0 0"
 )
 
 // inputSeries maps the name of each series, with its labels, to its values.
@@ -46,7 +48,7 @@ func listConditionCases() (cases []alertCase) {
 		panic(err)
 	}
 	for _, match := range regexp.MustCompile(`Code = (".*")`).FindAllSubmatch(source, -1) {
-		cases = append(cases, alertCase{"305s", inputSeries{fmt.Sprintf("jorvik_conditions{code=%s}", match[1]): "1+0x70"}})
+		cases = append(cases, alertCase{"305s", inputSeries{fmt.Sprintf("jorvik_conditions{code=%s}", match[1]): interrupted}})
 	}
 	return cases
 }
@@ -68,10 +70,10 @@ var casesByAlert = map[string][]alertCase{
 	"JorvikShardsWithoutLeader":   {{"20s", inputSeries{"jorvik_meta_leaderless_shards": constantOne}}},
 	"JorvikCommitsMissing":        {{"15s", inputSeries{"jorvik_replica_shards_missing_commits": constantOne}}},
 	"JorvikClusterRolledBack":     {{"5m", inputSeries{"jorvik_gateway_rolled_back": "0 1 0+0x1000"}}},
-	"JorvikShardsUnderReplicated": {{"6m", inputSeries{"jorvik_meta_under_replicated_shards": constantOne}}},
+	"JorvikShardsUnderReplicated": {{"6m", inputSeries{"jorvik_meta_under_replicated_shards": interrupted}}},
 	"JorvikServerDegraded":        {{"70s", inputSeries{"jorvik_degraded": constantOne}}},
 	"JorvikLinkDegraded":          {{"70s", inputSeries{"jorvik_relayed_link": constantOne}}},
-	"JorvikMajorityInOneZone":     {{"6m", inputSeries{"jorvik_meta_single_zone_shards": constantOne}}},
+	"JorvikMajorityInOneZone":     {{"6m", inputSeries{"jorvik_meta_single_zone_shards": interrupted}}},
 	"JorvikForcedRecovery":        listEventCases(`jorvik_rare_path_total{path="recovery_membership_forced"}`),
 	"JorvikFrequentElections":     {{"8m", inputSeries{"jorvik_replica_elections_won_total": increasing}}},
 	"JorvikUnknownOutcomes":       {{"130s", inputSeries{`jorvik_gateway_orders_total{outcome="unknown"}`: increasing}}},
@@ -89,7 +91,7 @@ var casesByAlert = map[string][]alertCase{
 	"JorvikStoreFailure": slices.Concat(listEventCases(`jorvik_rare_path_total{path="replica_store_failure"}`),
 		listEventCases(`jorvik_rare_path_total{path="replica_lost"}`), listEventCases("jorvik_storage_merge_failures_total")),
 	"JorvikDamageNotRepaired":        {{"6m", inputSeries{"jorvik_scrub_damaged_replicas": constantOne}}},
-	"JorvikBackupLagging":            {{"3m", inputSeries{"jorvik_backup_lag_seconds": "31+0x1000"}}},
+	"JorvikBackupLagging":            {{"3m", inputSeries{"jorvik_backup_lag_seconds": interrupted}}},
 	"JorvikScrubOverdue":             {{"6m", inputSeries{"jorvik_scrub_age_ratio": "1.1+0x1000"}}},
 	"JorvikWriteStalls":              {{"6m", inputSeries{"jorvik_storage_write_stalls_total": increasing}}},
 	"JorvikGarbageCollectionFailing": {{"9m", inputSeries{"jorvik_meta_failed_garbage_collections_total": "0+0.08x1000"}}},

@@ -15,6 +15,9 @@ the function that `jorvik status` uses. One rule fires for any code after five m
 
 A node reports the code of its unreadiness only after ten heartbeats, so elections and splits change no report and add no warning.
 
+An independent check saw `JorvikBackupLagging` clear twice in one outage: the leader's gauges are 0 during its failover, which restarted the rule's wait. The four
+rules with a long wait on such a gauge now take its maximum over 30 s, and so clear that much later.
+
 ## Limits
 
 - A condition that comes and goes within five minutes raises no `JorvikLastingCondition`. Crashes and elections have their own rules.
