@@ -63,5 +63,5 @@ In the simulation, `TestCopiesLeaveOneHistoryInTheBackup` runs a second cluster 
 | `TestPlanCountsEachTimestampOnce` | It expected the longest window, which was the fault. It expects the adjoining ones. |
 | `TestStopOfABackupThatLacksChangesFails` | It expected exit status 0 from the second `stop`, which was the fault. |
 | `TestContinuousBackupToADirectory` | It pruned before the year 2100, and now prunes before the present. |
-| `TestStoppedBackupMakesNoRequest` | `status` now reads a stopped backup's destination. The test counts the requests before that call, and for another minute after it. |
+| `TestStoppedBackupMakesNoRequest` | `backup status` now reads a stopped backup's destination. A first change exempted every status, which hid [a regression](bugs/bug-status-reads-stopped-backup.md). The test now allows no request for the cluster's status, and exactly five for one `backup status`. |
 | `TestRestoresMatchTheRecordedSale` | It has more faults, so its seeds give other runs. It runs `backup start` after an accepted loss, and lets the blocked calls end before its `stop`. At seed 20209 one had made the `stop` fail, rightly, and the source had later rejections. |

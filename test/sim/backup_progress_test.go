@@ -142,9 +142,12 @@ func TestStoppedBackupMakesNoRequest(t *testing.T) {
 		requestCount := sale.destination.requestCount
 		f.restartAfterPowerLoss()
 		f.RunFor(10 * time.Second)
+		backup, err := waitForResult(f.simulation, continuous.Client{Metadata: f.gateways[0].metaClient}.GetUnverified)
+		require.NoError(t, err)
+		require.False(t, backup.IsRunning)
 		require.Equal(t, requestCount, sale.destination.requestCount)
-		require.False(t, f.getBackupStatus().IsRunning)
-		requestCount = sale.destination.requestCount // The status has read the destination.
+		f.getBackupStatus() // Only `backup status` verifies the times, with the header twice, the bases twice and the windows.
+		requestCount += 5
 		f.RunFor(time.Minute)
 		require.Equal(t, requestCount, sale.destination.requestCount)
 		f.startBackup()
