@@ -25,6 +25,9 @@ round, but its doomed locks made others wait. In D an orphan among the first, am
 E gives up the evidence where it is in the way. After a logged failure no one can commit, so the coordinator rolls back its reserved stock beside its fence, and answers with
 the primary's reply. The p99 of these traces depends on the few abandoned orders: nearly equal builds of E gave 39 to 80 ms in the first column, and 91 to 230 in the third.
 
+That spread came from bursts of expiries, whose first locks were not scarce, and it made one seed miss its p98 once [repeats no longer counted as waiting](bugs/bug-standby-limit-rejects-orders-behind-second-sends.md).
+An item that has been scarce now stays so up to 256 times its locked units, instead of 8. On seeds 1 to 8 the first column is then 17 / 38, and the second 32 / 55 to 57.
+
 Checking the primary together with the other checks would spare a winner the deferred round. It gained nothing measurable, and costs every loser a command.
 A filter of all committed orders would cover late repeats without a deferral, but costs a cache miss for each commit, and is lost at an election.
 

@@ -12,6 +12,8 @@ import (
 const (
 	// scarcityFactor lets the locks that were granted from ample stock settle before a steady sale reaches its last unit.
 	scarcityFactor = 8
+	// resaleScarcityFactor replaces it on a row that has had a reserving lock. Its units return in bursts that sell at once.
+	resaleScarcityFactor = 256
 	// decidedOrderCount is the least number of orders that decidedOrders remembers.
 	decidedOrderCount = 4096
 )
@@ -23,8 +25,12 @@ func (e *Evaluator) isScarce(row *Row, command *kv.Command, now time.Duration) b
 	}
 	lockedUnits := row.reserve.decrements - uint64(command.Delta)
 	freeUnits := uint64(row.counter.value) - uint64(command.Bound) - lockedUnits
+	factor := uint64(scarcityFactor)
+	if row.reservingLocks != nil {
+		factor = resaleScarcityFactor
+	}
 	// In a burst, the item is selling as soon as the present locks commit.
-	return freeUnits/scarcityFactor < lockedUnits && (row.sharedCount >= sellingScore/commitScore || e.isSelling(row, command.StartTS, now))
+	return freeUnits/factor < lockedUnits && (row.sharedCount >= sellingScore/commitScore || e.isSelling(row, command.StartTS, now))
 }
 
 // reservingLocks holds the locks of one row that reserve their units. The methods accept nil.

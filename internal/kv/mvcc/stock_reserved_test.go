@@ -81,7 +81,11 @@ func (m *stockModel) sendDecrement() kv.Status {
 		}
 	}
 	isSelling := m.evaluator.isSelling(&Row{key: ruleKey, hash: hashKey(ruleKey)}, command.StartTS, 0)
-	isScarce := command.MayExhaust && m.value < (scarcityFactor+1)*(decrements+quantity) && (isSelling || m.countSharedLocks() >= 8)
+	factor := int64(scarcityFactor)
+	if row := m.evaluator.rows.find(ruleKey, hashKey(ruleKey)); row != nil && row.reservingLocks != nil {
+		factor = resaleScarcityFactor
+	}
+	isScarce := command.MayExhaust && m.value < (factor+1)*(decrements+quantity) && (isSelling || m.countSharedLocks() >= 8)
 	expected := []kv.Status{kv.StatusBlocked, MustWait}
 	switch {
 	case m.value-decrements >= quantity && isScarce && command.MayBeRepeat && command.Op == kv.OpPrewrite:
