@@ -119,6 +119,8 @@ func (r *replica) executeChange(c *pendingChange) error {
 	case c.Kind == reconfig.Promote && !member.IsLearner, c.Kind == reconfig.Demote && member.IsLearner, c.Kind == reconfig.TransferLeadership && f == nil:
 		r.finishChange(nil)
 		return nil
+	case c.Kind == reconfig.Promote && r.skipTermsForGrowth():
+		return ErrNotLeader
 	case f == nil:
 		return r.transferForChange(c, r.chooseSuccessor())
 	case c.Kind == reconfig.TransferLeadership:

@@ -377,10 +377,10 @@ func TestCopyFromThePeriodWithOneVoterStopsLeading(t *testing.T) {
 	c.partition(n)
 	n.restartOn(old)
 	c.waitUntil("the copy's election", func() bool { return n.getStatus(firstShard).IsLeader })
+	require.Less(t, n.getStatus(firstShard).Term, c.nodes[1].getStatus(firstShard).Term, "routes would prefer the copy")
 	c.Heal()
 	c.RunFor(5 * time.Second)
 	require.False(t, n.getStatus(firstShard).IsLeader)
-	require.Less(t, n.getStatus(firstShard).Term, uint64(10), "routes would prefer the copy")
 	require.ErrorContains(t, n.host.CheckReadiness(), "another history")
 	c.writeMany(positionCount)
 }

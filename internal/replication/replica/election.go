@@ -9,7 +9,6 @@ import (
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/base/loop"
-	"github.com/jorvik-market/jorvik/internal/replication/recovery"
 )
 
 // lastResortAttempt is the attempt from which a node that should not lead
@@ -132,10 +131,7 @@ func (r *replica) receivePreVoteResponse(message *raftpb.Message) {
 	wasPreCandidate := r.node.BasicStatus().RaftState == raft.StatePreCandidate
 	r.node.step(message)
 	if status := r.node.BasicStatus(); r.needsUniqueTerm && wasPreCandidate && status.RaftState == raft.StateCandidate {
-		skip := 1 + r.config.Runtime.Uint64()%recovery.ColdStartTermSkip
-		if !r.histories.HasKnownLeader() {
-			skip += recovery.ColdStartTermSkip - 1
-		}
+		skip := r.drawTermSkip()
 		r.callWithDiskReads(func() { r.node.campaignAfterTerm(status.GetTerm() + skip) })
 	}
 }

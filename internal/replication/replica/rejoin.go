@@ -179,9 +179,8 @@ func (r *replica) enterRaft(term uint64) {
 		write.Metadata = r.registration.Encode()
 	}
 	r.log.Append(write, nil)
-	// A group that has had no leader has no history that a copy could share. The old copy
-	// of a sole voter leads without asking anyone, and must not outrank the group's present leader.
-	r.needsUniqueTerm = r.log.GetLastIndex() > 1 && len(r.membership.ListVoters()) > 1
+	// A group that has had no leader has no history that a copy could share.
+	r.needsUniqueTerm = r.log.GetLastIndex() > 1
 	if r.rejoin.Stage == recovery.StageBelowFloor {
 		pathRejoinBelowFloor.Record()
 	}

@@ -131,6 +131,8 @@ type replica struct {
 	election           election
 	// needsUniqueTerm holds from S15 until the replica knows a leader.
 	needsUniqueTerm bool
+	// hasGrowthTerm reports that skipTermsForGrowth has run.
+	hasGrowthTerm bool
 	// nextEvictionTime is the earliest time of another campaign against a degraded leader.
 	nextEvictionTime time.Duration
 	// leadership is nil unless this replica is the Raft leader.

@@ -66,3 +66,24 @@ func TestEmptyDiskConfirmsNoCopyThatEndsWithARemoval(t *testing.T) {
 	c.requireNoNewValue(15 * time.Second)
 	require.ErrorIs(t, c.nodes[0].host.CheckReadiness(), recovery.ErrNoConfirmingPeer)
 }
+
+// The copy and the original both restart alone. The copy's log is the shorter, so only its term can tell them apart.
+func TestCopyThatHasRunAsASoleVoterHasDiverged(t *testing.T) {
+	c := newCluster(t, clusterOptions{nodeCount: 3, voterCount: 1})
+	n := c.nodes[0]
+	c.writeMany(positionCount)
+	copied := c.runCopy(c.copyDisks(), func() { c.write(0) })[0]
+	for _, each := range c.nodes {
+		each.start()
+	}
+	c.writeMany(10 * positionCount)
+	c.addVoter(c.nodes[1])
+	c.addVoter(c.nodes[2])
+	c.writeMany(positionCount)
+
+	n.hasOtherHistory = true
+	n.restartOn(copied)
+	c.RunFor(5 * time.Second)
+	require.ErrorIs(t, n.host.CheckReadiness(), recovery.ErrDiverged)
+	c.writeMany(positionCount)
+}
