@@ -64,6 +64,8 @@ of its day; [docs/](../docs/) describes today's. [bugs/](bugs/) has one report f
 - [Hosting many Raft groups on one node](raft-hosting.md)
 - [Splitting package replica](replica-split.md)
 - [The metadata group and the oracle](metadata-group.md)
+- [Timers that outlast the metadata leader](leader-timers.md)
+- [Bounds on the health monitor's work](monitor-bounds.md)
 - [Placement](placement.md)
 - [Moves through a joint configuration](joint-moves.md)
 - [Deciding whether a server may be stopped](check-stop.md)
@@ -71,6 +73,7 @@ of its day; [docs/](../docs/) describes today's. [bugs/](bugs/) has one report f
 - [Continuous backup](continuous-backup.md)
 - [One history in a continuous backup](backup-lineage.md)
 - [A base that survives its coordinator](backup-resumption.md)
+- [Blocked, remounted and full destinations](backup-requests.md)
 - [What a restore costs](restore-cost.md)
 - [Seeds that waited for the operator](waits-for-the-operator.md)
 - [Rebuilding a busy shard](snapshot-rounds.md)
@@ -81,6 +84,7 @@ of its day; [docs/](../docs/) describes today's. [bugs/](bugs/) has one report f
 - [Crashes and SIGHUP](signals-and-crashes.md)
 - [Slow orders, balance and the status page](operator-signals.md)
 - [Codes for the operator's messages](runbook.md)
+- [One alert for every code of the runbook](conditions.md)
 - [Transport between processes](transport.md)
 - [Who is at the other end of a connection](connection-identity.md)
 
@@ -90,6 +94,7 @@ of its day; [docs/](../docs/) describes today's. [bugs/](bugs/) has one report f
 - [Rejoining with a disk that may be old](rejoin-handshake.md)
 - [A declaration needs a majority (S33)](majority-declaration.md)
 - [The metadata group records each shard's last commit (S37)](commit-records.md)
+- [Where the evidence of a rollback is stored](stored-rollback-evidence.md)
 - [An accepted loss creates a new cluster (S32)](new-id-for-an-accepted-loss.md)
 - [A replaced disk that returns can be the survivor](returned-disk.md)
 - [An erased disk and an old copy revive an obsolete membership](recovery-obsolete-membership.md)
