@@ -134,3 +134,20 @@ func TestLimitDatesTrailByTheDelayOfClockReplies(t *testing.T) {
 	})
 	f.requireOffset(-delay)
 }
+
+// The durations are simulated.
+func TestWindowFollowsTheIntervalBetweenRounds(t *testing.T) {
+	const roundCount = 200
+	for interval, maxPause := range map[time.Duration]time.Duration{time.Millisecond: minClockWindow, 30 * time.Millisecond: maxClockWindow} {
+		f := newFixture(t, 1, simenv.NetworkConditions{})
+		for range roundCount {
+			f.RunFor(interval)
+			f.getTimestamp()
+		}
+		require.Less(t, f.proposalCount, roundCount/3, "bounds at an interval of %v", interval)
+		f.startTerm()
+		startedAt := f.Now()
+		require.False(t, f.getTimestamp().Time().After(f.GetTrueTime()))
+		require.Less(t, f.Now()-startedAt, maxPause+5*time.Millisecond, "the pause at an interval of %v", interval)
+	}
+}

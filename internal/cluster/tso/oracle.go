@@ -19,14 +19,16 @@ const (
 	// more than a thousand years of timestamps before an overflow.
 	MaxTimestamp keyspace.Timestamp = 1 << 62
 
-	// clockWindow is the bound's lead over the clock, and so the longest that the next leader waits
-	// for synchronized clocks. A busy oracle logs two bounds in each window.
-	clockWindow = 20 << keyspace.LogicalBits
+	// The bound leads the clock by a window, which is also the longest that the next leader waits for synchronized clocks.
+	// It lasts for about roundsPerWindow rounds, so few rounds wait for the log, and a handover delays few.
+	minClockWindow  = 20 * time.Millisecond
+	maxClockWindow  = 200 * time.Millisecond
+	roundsPerWindow = 8
 	// countWindow is the bound's lead over timestamps that are ahead of the clock.
 	// It is small so that repeated failovers do not add up to a large lead.
 	countWindow = 10 << keyspace.LogicalBits
 	// maxBoundLead is the lead of a bound whose timestamps follow the clock.
-	maxBoundLead = (clockWindow + countWindow) >> keyspace.LogicalBits * time.Millisecond
+	maxBoundLead = maxClockWindow + countWindow>>keyspace.LogicalBits*time.Millisecond
 	// maxHandoverWait leaves room for skewed clocks. A bound that leads by more follows a jump of the clocks
 	// or a restore, and the wait for it could take years.
 	maxHandoverWait = 250 * time.Millisecond
@@ -92,6 +94,9 @@ type Oracle struct {
 	batches      batchLog
 
 	gatewayPacer, serverPacer pacer
+
+	// clockWindow is roundsPerWindow times a moving average of the intervals between rounds.
+	clockWindow time.Duration
 
 	openRoundCount int
 	lastRoundAt    time.Duration
@@ -224,6 +229,7 @@ func (o *Oracle) startRound() {
 		o.config.BeforeFirstRound()
 		o.config.BeforeFirstRound = nil
 	}
+	o.updateClockWindow()
 	var totalCount uint64
 	queuedCount := len(round)
 	for _, queued := range round {
@@ -265,13 +271,27 @@ func (o *Oracle) sendReplies(round []queuedRequest, batchTimestamps []keyspace.T
 	}
 }
 
-// allocate reserves count timestamps, and proposes a bound above them once half
-// of the previous bound's lead is used.
+// updateClockWindow precedes each round. An interval that no window would cover counts as zero,
+// because a longer window would only lengthen a handover.
+func (o *Oracle) updateClockWindow() {
+	interval := o.config.Runtime.Now() - o.lastRoundAt
+	if interval > maxClockWindow {
+		interval = 0
+	}
+	o.clockWindow = min(o.clockWindow-o.clockWindow/roundsPerWindow+interval, maxClockWindow)
+}
+
+// allocate reserves count timestamps, and proposes a bound above them once they near the
+// previous one. An earlier proposal would gain nothing, because its round waits for it too.
 func (o *Oracle) allocate(count uint64) keyspace.Timestamp {
-	clock := o.clock.read(o.config.Runtime.Now())
+	now, window := o.config.Runtime.Now(), minClockWindow
+	if now-o.lastRoundAt <= maxClockWindow {
+		window = max(o.clockWindow, minClockWindow)
+	}
+	clock, clockWindow := o.clock.read(now), keyspace.Timestamp(window.Milliseconds())<<keyspace.LogicalBits
 	first := o.config.Band.Align(max(o.next, clock), count)
 	o.next = first + keyspace.Timestamp(count)
-	if o.proposedBound < max(clock+clockWindow/2, o.next+countWindow/2) {
+	if o.proposedBound < o.next+countWindow/2 {
 		o.proposedBound = max(clock+clockWindow, o.next+countWindow)
 		o.config.ProposeBound(o.proposedBound)
 	}
