@@ -16,7 +16,7 @@ A message passes through two pools, always in this order.
 | Work (`budget/pool.go`) | Half | Calls, decoded requests, work and replies | The cluster, and then their client's reads |
 
 Only a wait for the input pool leaves a started message unread. It can depend on incomplete messages behind it, and behind a balancer nothing shows which. So it
-ends when incomplete messages alone leave no room and none has been completed for 0.1 s, and after 1 s in any case. A stream has no such
+ends when incomplete messages alone leave no room and none has been completed for 0.1 s, and after 1 s in any case. A call does not wait at all over HTTP/2 with JSON, or while another message of its connection is incomplete. A stream has no such
 total, and 5 s in place of 0.1 s, because its end makes orders unknown; a stalled client is evicted sooner. Connections share the pool by their complete messages only.
 While a write is blocked, a gRPC connection reads up to 20 MiB into a backlog, since its client may read only after its own write.
 

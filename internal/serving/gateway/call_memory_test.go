@@ -160,6 +160,14 @@ func TestStalledBodiesAreEvictedWhileOthersCommit(t *testing.T) {
 		return err == nil
 	}, waitTimeout/2, 10*time.Millisecond)
 	require.Greater(t, f.getUsage().InputBytes, int64(0), "the other stalled connections stay")
+	replySizes := make(chan int, len(connections))
+	for _, connection := range connections {
+		go func() {
+			size, _ := connection.Read(make([]byte, 1))
+			replySizes <- size
+		}()
+	}
+	require.Zero(t, <-replySizes, "an evicted connection ends without a reply, before the others time out with one")
 	for _, connection := range connections {
 		require.NoError(t, connection.Close())
 	}

@@ -24,6 +24,8 @@ type Call struct {
 	FixedCost, requestCost int64
 	// RetainedCost is what a watch keeps of one read until the next.
 	RetainedCost int64
+	// SharesWindow is set if an unread request stops the input of the connection's other calls. It then never waits unread.
+	SharesWindow bool
 	// Caller is nil without a valid token.
 	Caller *Caller
 	// Refusals is nil unless the call places orders.
@@ -73,9 +75,13 @@ func (c *Call) ReserveUnread(size int, windowSize int64) error {
 		c.BeginClientWait()
 		return nil
 	}
+	timeouts := callInputTimeouts
+	if c.SharesWindow {
+		timeouts.Stall = 0
+	}
 	c.EndClientWait()
 	defer c.BeginClientWait()
-	return c.RecordRefusal(c.ReserveInput(c, int64(size), callInputTimeouts))
+	return c.RecordRefusal(c.ReserveInput(c, int64(size), timeouts))
 }
 
 // AcceptRequest precedes the decoding of a request that has been read.

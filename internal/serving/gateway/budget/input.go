@@ -23,11 +23,13 @@ type InputTimeouts struct {
 	Total time.Duration
 	// Stall bounds the time for which incomplete messages alone leave no room, and none is completed.
 	Stall time.Duration
+	// YieldsToConnection ends the wait at once if another message of the connection is incomplete, since that may be behind it.
+	YieldsToConnection bool
 }
 
 var (
 	// A refused unary call has changed nothing, so it yields quickly to the calls that share its connection.
-	callInputTimeouts = InputTimeouts{Total: time.Second, Stall: 100 * time.Millisecond}
+	callInputTimeouts = InputTimeouts{Total: time.Second, Stall: 100 * time.Millisecond, YieldsToConnection: true}
 	// StreamInputTimeouts outlast the eviction of a stalled client, because a timeout ends the stream or the connection.
 	StreamInputTimeouts = InputTimeouts{Stall: (stallTickCount + 2) * evictionInterval}
 )
@@ -86,7 +88,8 @@ func (r *Reservation) ReserveInput(ctx context.Context, size int64, timeouts Inp
 		if completedCount != seenCount || incompleteBytes+growth <= pool.getInputLimit(r.Class) {
 			progressAt, seenCount = now, completedCount
 		}
-		if now.Sub(progressAt) >= timeouts.Stall || timeouts.Total > 0 && now.Sub(startedAt) >= timeouts.Total {
+		hasTimedOut := now.Sub(progressAt) >= timeouts.Stall || timeouts.Total > 0 && now.Sub(startedAt) >= timeouts.Total
+		if hasTimedOut || timeouts.YieldsToConnection && r.hasIncompleteNeighbor() {
 			refusedCalls.Inc()
 			return ErrNoMemory
 		}
@@ -97,6 +100,12 @@ func (r *Reservation) ReserveInput(ctx context.Context, size int64, timeouts Inp
 		}
 	}
 	return nil
+}
+
+func (r *Reservation) hasIncompleteNeighbor() bool {
+	r.Budget.mutex.Lock()
+	defer r.Budget.mutex.Unlock()
+	return r.Budget.inputBytes-r.Budget.completeInputBytes > r.inputSize
 }
 
 func (r *Reservation) getInputSize() int64 {

@@ -66,3 +66,24 @@ func TestUnreadRequestWaitsForCompleteOnesWhichLeaveRoomForOtherConnections(t *t
 		require.NoError(t, <-accepted)
 	})
 }
+
+// The gateway would otherwise keep the other requests from being read, and then evict their client as stalled.
+func TestUnreadRequestDoesNotWaitInFrontOfOthersOfItsConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size = 1 << 20
+		pool, startedAt := newSmallestPool(), time.Now()
+		incomplete, complete := openCall(t, pool.OpenConnectionBudget(nil)), openCall(t, pool.OpenConnectionBudget(nil))
+		require.NoError(t, incomplete.ReserveUnread(size, 0))
+		require.True(t, complete.TryReserveInput(pool.getInputLimit(ClassWriter)-size))
+		complete.completeInput()
+
+		require.Equal(t, ErrNoMemory, openCall(t, incomplete.Budget).ReserveUnread(size, 0))
+		alone := openCall(t, pool.OpenConnectionBudget(nil))
+		alone.SharesWindow = true
+		require.Equal(t, ErrNoMemory, alone.ReserveUnread(size, 0))
+		require.Zero(t, time.Since(startedAt))
+		alone.SharesWindow = false
+		require.Equal(t, ErrNoMemory, alone.ReserveUnread(size, 0))
+		require.GreaterOrEqual(t, time.Since(startedAt), callInputTimeouts.Total)
+	})
+}

@@ -43,6 +43,7 @@ func (s *Server) chargeRequests(next http.Handler) http.Handler {
 			request.serveWith(next, w, r)
 			return
 		}
+		request.SharesWindow = true
 		defer request.releaseAll()
 		request.serveWith(next, w, r)
 		_ = http.NewResponseController(w).Flush() // A failed write means that the client has gone.
