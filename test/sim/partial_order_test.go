@@ -89,3 +89,16 @@ func TestShopperListingOmitsAHoldWhoseOrderWasLost(t *testing.T) {
 		}
 	})
 }
+
+// The order's record does not say which of its deductions an accepted loss has undone.
+func TestKnownBugPartialOrderReturnsUnitsThatWereNotDeducted(t *testing.T) {
+	runPartialOrderTrace(t, func(o *overload) {
+		getStock := func() int64 {
+			return callService(o, (*order.Service).GetItem, &jorvikv1.GetItemRequest{ItemId: formatID("item", 0)}).Stock
+		}
+		suppliedStock := getStock()
+		o.commitPart(newLimitedOrder("partial"), keepRecord)
+		o.requireCancellation("partial")
+		require.Equal(t, suppliedStock+1, getStock())
+	})
+}
