@@ -118,6 +118,7 @@ of its day; [docs/](../docs/) describes today's. [bugs/](bugs/) has one report f
 ## Speed
 
 - [The baseline](baseline.md)
+- [What the fixes after c7968569 cost the order path](cost-of-the-bug-fixes.md)
 - [Measuring a whole sale](sale-workloads.md)
 - [Where the time goes in a whole sale](where-the-time-goes.md)
 - [The batch path](batch-path.md)
