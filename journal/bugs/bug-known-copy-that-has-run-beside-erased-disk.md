@@ -27,3 +27,4 @@ The long walks also found a needless wait: a voter that had never restarted coun
 `TestOnlyDiskWithAColdStartWaitsUntilTheOldCopyIsGone`, `TestWaitBesideALaggingVoterEndsWithTheOldCopy`, `TestDeclaredServersThatReturnBlockNoRecovery`,
 `TestKnownBugOldCopyBesideALaggingServerNeedsAnOperator` and `TestDamagedLogWithAColdStartIsCopiedBesideAnOldCopy`. The operators of `TestRandomFaults`, of `test/sim`
 and of the model's property "automatic" run that command too, only after a report of `NO_CONFIRMING_PEER`.
+A review found the first versions of two too loose. The model now derives from the injected faults whether the command may run, and `TestRandomFaults` requires it to succeed.

@@ -61,15 +61,40 @@ func (m *model) commitWithoutOldCopy() bool {
 }
 
 // recoverWithConfirmation is recoverAutomatically, or a command that names nobody and accepts no loss if that
-// reports a missing confirming peer. Such a command passes only a lost or damaged voter, since no other needs a recovery.
+// reports a missing confirming peer, and the injected faults explain the report.
 func (m *model) recoverWithConfirmation(g *group, running serverSet) bool {
 	automatic := m.newRun(g, running, false, 0)
-	if _, err := m.planRun(&automatic, true); !errors.Is(err, recovery.ErrNoConfirmingPeer) {
+	if _, err := m.planRun(&automatic, true); !errors.Is(err, recovery.ErrNoConfirmingPeer) || !m.needsConfirmation(g) {
 		return m.recoverAutomatically(g, running)
 	}
 	command := m.newRun(g, running, true, 0)
 	_, err := m.planRun(&command, true)
 	return err == nil && m.executeRun(&command) == nil
+}
+
+// needsConfirmation reports whether a disk has been erased or damaged, and a restarted or damaged replica has a cold start that no other member has.
+func (m *model) needsConfirmation(g *group) bool {
+	if !m.includes(withColdStarts) || m.used.erasures+m.used.damages == 0 {
+		return false
+	}
+	known := m.findNewestKnown(g, m.getServers())
+	for i := range m.serverCount {
+		r := &g.replicas[i]
+		if r.last == 0 || r.role != roleDamaged && (m.servers[i].restartCount == 0 || m.rejoins[g.id][i].HasRejoined()) {
+			continue
+		}
+		term := m.getHistory(r.commit, r.known).FindColdStartTerm(m.getMembership(r.known))
+		isAlone := term != 0
+		for j := range (m.getServers() &^ makeSet(i)).all() {
+			other := &g.replicas[j]
+			hasLog := other.role > roleLost && !other.disk.isIncomplete
+			isAlone = isAlone && (!hasLog || !m.hasMember(g, known, j) || m.get(other.last).id.Term < term)
+		}
+		if isAlone {
+			return true
+		}
+	}
+	return false
 }
 
 // copyExercise is what a copy that has run has committed after its cold start.

@@ -215,20 +215,24 @@ func (r *faultRun) repair() {
 // eraseOldCopy is the operator for the documented wait of a replica without a confirming peer, and reports whether
 // one says that it waits. Only an old disk may cause that. Every commit is still required afterwards.
 func (r *faultRun) eraseOldCopy() bool {
-	if !slices.ContainsFunc(r.nodes, func(n *testNode) bool {
-		return slices.ContainsFunc(n.host.GetReplicas(), func(status Status) bool { return errors.Is(status.BlockingError, recovery.ErrNoConfirmingPeer) })
-	}) {
+	if !r.lacksConfirmingPeer() {
 		return false
 	}
 	require.NotNil(r.t, r.restoredNode, "an undocumented wait\n%s", r.describeState())
 	r.t.Logf("erasing the old copy of %s", r.restoredNode.Address())
 	r.restoredNode.eraseDisk()
 	r.restoredNode.start()
-	r.RunFor(time.Second)
-	// The command changes nothing if the shards have recovered by themselves, and the caller checks its effect otherwise.
-	_, _ = r.tryDeclareLost(false, r.restoredNode)
+	if r.RunFor(15 * time.Second); r.lacksConfirmingPeer() {
+		r.declareLost(r.restoredNode)
+	}
 	r.restoredNode = nil
 	return true
+}
+
+func (r *faultRun) lacksConfirmingPeer() bool {
+	return slices.ContainsFunc(r.nodes, func(n *testNode) bool {
+		return slices.ContainsFunc(n.host.GetReplicas(), func(status Status) bool { return errors.Is(status.BlockingError, recovery.ErrNoConfirmingPeer) })
+	})
 }
 
 // recoverSkippedSplits is the operator for one documented wait: a split's child lacks two voters,
