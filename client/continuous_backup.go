@@ -26,7 +26,7 @@ func (c *Client) GetContinuousBackup(ctx context.Context) (*jorvikv1.ContinuousB
 	return c.adminService.GetContinuousBackup(ctx, &jorvikv1.GetContinuousBackupRequest{})
 }
 
-// StopContinuousBackup waits up to 6 s for the changes until now to be written, and ends the backup.
+// StopContinuousBackup waits up to 6 s, or 20 s on a slow destination, for the changes until now to be written, and ends the backup.
 func (c *Client) StopContinuousBackup(ctx context.Context) (*jorvikv1.ContinuousBackup, error) {
 	response, err := c.adminService.StopContinuousBackup(ctx, &jorvikv1.StopContinuousBackupRequest{RequestId: newRequestID()}, writeCall{})
 	return response.GetBackup(), err
@@ -34,7 +34,7 @@ func (c *Client) StopContinuousBackup(ctx context.Context) (*jorvikv1.Continuous
 
 // RestoreOptions are the optional arguments of RestoreContinuousBackup.
 type RestoreOptions struct {
-	// Until is the time to restore. The default is that of an interrupted restore, or else the latest.
+	// Until is the time to restore. The default is the latest restorable one. A call that resumes a restore needs the same Until.
 	Until time.Time
 	// Identity is the text of an age identity file. It is sent to the servers.
 	Identity string

@@ -9,4 +9,6 @@
 **Fix.** A window that precedes its chain's first base is marked `awaits_base`, and the latest time skips a chain that ends with one. Skipping every chain without a base would
 silently restore an older time after the deletion of one manifest. So an unmarked one, as c7968569 wrote them, is still refused, with the time that works.
 
-**Tests.** `TestLatestTimeSkipsAChainWithoutABase` in `test/sim`, and `TestLatestTimeSkipsOnlyAChainThatAwaitsItsBase`.
+The first fix skipped such a chain silently. A restore and its dry run now print the end of the skipped changes, which the servers report in `skipped_until`.
+
+**Tests.** `TestRestoreReportsSkippedChanges` in `internal/tools/cli`, `TestLatestTimeSkipsAChainWithoutABase` in `test/sim`, and `TestLatestTimeSkipsOnlyAChainThatAwaitsItsBase`.

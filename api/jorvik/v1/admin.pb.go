@@ -1279,7 +1279,8 @@ type RestoreContinuousBackupRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"` // Random and not 0. The same in all calls of one restore.
 	Url       string                 `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
-	// The default is the time of an interrupted restore, or else the latest. It is exact to a millisecond.
+	// It is exact to a millisecond. The default is the latest restorable time. To resume an interrupted restore, repeat
+	// its until, or omit it again.
 	Until         *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=until,proto3" json:"until,omitempty"`
 	Identity      string                 `protobuf:"bytes,4,opt,name=identity,proto3" json:"identity,omitempty"`                        // The contents of an age identity file. The servers keep it only in memory.
 	SnapshotTs    uint64                 `protobuf:"varint,5,opt,name=snapshot_ts,json=snapshotTs,proto3" json:"snapshot_ts,omitempty"` // That of the last response.
@@ -1362,8 +1363,10 @@ type RestoreContinuousBackupResponse struct {
 	// These count the restored ranges.
 	RowCount           int64 `protobuf:"varint,6,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
 	SuspendedHoldCount int64 `protobuf:"varint,7,opt,name=suspended_hold_count,json=suspendedHoldCount,proto3" json:"suspended_hold_count,omitempty"` // Holds that do not expire until ResumeExpiry.
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Without until, the end of later changes that cannot be restored, because their base is incomplete. Absent if there are none.
+	SkippedUntil  *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=skipped_until,json=skippedUntil,proto3" json:"skipped_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestoreContinuousBackupResponse) Reset() {
@@ -1443,6 +1446,13 @@ func (x *RestoreContinuousBackupResponse) GetSuspendedHoldCount() int64 {
 		return x.SuspendedHoldCount
 	}
 	return 0
+}
+
+func (x *RestoreContinuousBackupResponse) GetSkippedUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.SkippedUntil
+	}
+	return nil
 }
 
 var File_jorvik_v1_admin_proto protoreflect.FileDescriptor
@@ -1574,7 +1584,7 @@ const file_jorvik_v1_admin_proto_rawDesc = "" +
 	"\x05until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12\x1a\n" +
 	"\bidentity\x18\x04 \x01(\tR\bidentity\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x05 \x01(\x04R\n" +
-	"snapshotTs\"\xc6\x02\n" +
+	"snapshotTs\"\x87\x03\n" +
 	"\x1fRestoreContinuousBackupResponse\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x01 \x01(\x04R\n" +
 	"snapshotTs\x12?\n" +
@@ -1585,7 +1595,8 @@ const file_jorvik_v1_admin_proto_rawDesc = "" +
 	"rangeCount\x120\n" +
 	"\x14restored_range_count\x18\x05 \x01(\x05R\x12restoredRangeCount\x12\x1b\n" +
 	"\trow_count\x18\x06 \x01(\x03R\browCount\x120\n" +
-	"\x14suspended_hold_count\x18\a \x01(\x03R\x12suspendedHoldCount2\x9e\x06\n" +
+	"\x14suspended_hold_count\x18\a \x01(\x03R\x12suspendedHoldCount\x12?\n" +
+	"\rskipped_until\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\fskippedUntil2\x9e\x06\n" +
 	"\fAdminService\x12F\n" +
 	"\tGetStatus\x12\x1b.jorvik.v1.GetStatusRequest\x1a\x1c.jorvik.v1.GetStatusResponse\x12=\n" +
 	"\x06Backup\x12\x18.jorvik.v1.BackupRequest\x1a\x19.jorvik.v1.BackupResponse\x12R\n" +
@@ -1642,29 +1653,30 @@ var file_jorvik_v1_admin_proto_depIdxs = []int32{
 	20, // 5: jorvik.v1.ContinuousBackup.recoverable_until:type_name -> google.protobuf.Timestamp
 	20, // 6: jorvik.v1.RestoreContinuousBackupRequest.until:type_name -> google.protobuf.Timestamp
 	20, // 7: jorvik.v1.RestoreContinuousBackupResponse.snapshot_time:type_name -> google.protobuf.Timestamp
-	0,  // 8: jorvik.v1.AdminService.GetStatus:input_type -> jorvik.v1.GetStatusRequest
-	4,  // 9: jorvik.v1.AdminService.Backup:input_type -> jorvik.v1.BackupRequest
-	6,  // 10: jorvik.v1.AdminService.SummarizeRows:input_type -> jorvik.v1.SummarizeRowsRequest
-	8,  // 11: jorvik.v1.AdminService.Restore:input_type -> jorvik.v1.RestoreRequest
-	12, // 12: jorvik.v1.AdminService.StartContinuousBackup:input_type -> jorvik.v1.StartContinuousBackupRequest
-	14, // 13: jorvik.v1.AdminService.GetContinuousBackup:input_type -> jorvik.v1.GetContinuousBackupRequest
-	15, // 14: jorvik.v1.AdminService.StopContinuousBackup:input_type -> jorvik.v1.StopContinuousBackupRequest
-	18, // 15: jorvik.v1.AdminService.RestoreContinuousBackup:input_type -> jorvik.v1.RestoreContinuousBackupRequest
-	10, // 16: jorvik.v1.AdminService.ResumeExpiry:input_type -> jorvik.v1.ResumeExpiryRequest
-	1,  // 17: jorvik.v1.AdminService.GetStatus:output_type -> jorvik.v1.GetStatusResponse
-	5,  // 18: jorvik.v1.AdminService.Backup:output_type -> jorvik.v1.BackupResponse
-	7,  // 19: jorvik.v1.AdminService.SummarizeRows:output_type -> jorvik.v1.SummarizeRowsResponse
-	9,  // 20: jorvik.v1.AdminService.Restore:output_type -> jorvik.v1.RestoreResponse
-	13, // 21: jorvik.v1.AdminService.StartContinuousBackup:output_type -> jorvik.v1.StartContinuousBackupResponse
-	17, // 22: jorvik.v1.AdminService.GetContinuousBackup:output_type -> jorvik.v1.ContinuousBackup
-	16, // 23: jorvik.v1.AdminService.StopContinuousBackup:output_type -> jorvik.v1.StopContinuousBackupResponse
-	19, // 24: jorvik.v1.AdminService.RestoreContinuousBackup:output_type -> jorvik.v1.RestoreContinuousBackupResponse
-	11, // 25: jorvik.v1.AdminService.ResumeExpiry:output_type -> jorvik.v1.ResumeExpiryResponse
-	17, // [17:26] is the sub-list for method output_type
-	8,  // [8:17] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	20, // 8: jorvik.v1.RestoreContinuousBackupResponse.skipped_until:type_name -> google.protobuf.Timestamp
+	0,  // 9: jorvik.v1.AdminService.GetStatus:input_type -> jorvik.v1.GetStatusRequest
+	4,  // 10: jorvik.v1.AdminService.Backup:input_type -> jorvik.v1.BackupRequest
+	6,  // 11: jorvik.v1.AdminService.SummarizeRows:input_type -> jorvik.v1.SummarizeRowsRequest
+	8,  // 12: jorvik.v1.AdminService.Restore:input_type -> jorvik.v1.RestoreRequest
+	12, // 13: jorvik.v1.AdminService.StartContinuousBackup:input_type -> jorvik.v1.StartContinuousBackupRequest
+	14, // 14: jorvik.v1.AdminService.GetContinuousBackup:input_type -> jorvik.v1.GetContinuousBackupRequest
+	15, // 15: jorvik.v1.AdminService.StopContinuousBackup:input_type -> jorvik.v1.StopContinuousBackupRequest
+	18, // 16: jorvik.v1.AdminService.RestoreContinuousBackup:input_type -> jorvik.v1.RestoreContinuousBackupRequest
+	10, // 17: jorvik.v1.AdminService.ResumeExpiry:input_type -> jorvik.v1.ResumeExpiryRequest
+	1,  // 18: jorvik.v1.AdminService.GetStatus:output_type -> jorvik.v1.GetStatusResponse
+	5,  // 19: jorvik.v1.AdminService.Backup:output_type -> jorvik.v1.BackupResponse
+	7,  // 20: jorvik.v1.AdminService.SummarizeRows:output_type -> jorvik.v1.SummarizeRowsResponse
+	9,  // 21: jorvik.v1.AdminService.Restore:output_type -> jorvik.v1.RestoreResponse
+	13, // 22: jorvik.v1.AdminService.StartContinuousBackup:output_type -> jorvik.v1.StartContinuousBackupResponse
+	17, // 23: jorvik.v1.AdminService.GetContinuousBackup:output_type -> jorvik.v1.ContinuousBackup
+	16, // 24: jorvik.v1.AdminService.StopContinuousBackup:output_type -> jorvik.v1.StopContinuousBackupResponse
+	19, // 25: jorvik.v1.AdminService.RestoreContinuousBackup:output_type -> jorvik.v1.RestoreContinuousBackupResponse
+	11, // 26: jorvik.v1.AdminService.ResumeExpiry:output_type -> jorvik.v1.ResumeExpiryResponse
+	18, // [18:27] is the sub-list for method output_type
+	9,  // [9:18] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_jorvik_v1_admin_proto_init() }

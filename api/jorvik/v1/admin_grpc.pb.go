@@ -59,8 +59,8 @@ type AdminServiceClient interface {
 	StartContinuousBackup(ctx context.Context, in *StartContinuousBackupRequest, opts ...grpc.CallOption) (*StartContinuousBackupResponse, error)
 	// GetContinuousBackup describes the running backup, or else the last one. It needs the read role.
 	GetContinuousBackup(ctx context.Context, in *GetContinuousBackupRequest, opts ...grpc.CallOption) (*ContinuousBackup, error)
-	// StopContinuousBackup waits up to 6 s for the changes until now to be written, and ends the backup.
-	// It is idempotent. It needs the admin role.
+	// StopContinuousBackup waits up to 6 s, or 20 s on a slow destination, for the changes until now to be written,
+	// and ends the backup. It is idempotent. It needs the admin role.
 	StopContinuousBackup(ctx context.Context, in *StopContinuousBackupRequest, opts ...grpc.CallOption) (*StopContinuousBackupResponse, error)
 	// RestoreContinuousBackup makes the servers of an empty cluster load one snapshot of a continuous backup,
 	// and reports their progress. Repeat the call, with the response's snapshot_ts, until is_finished; the
@@ -198,8 +198,8 @@ type AdminServiceServer interface {
 	StartContinuousBackup(context.Context, *StartContinuousBackupRequest) (*StartContinuousBackupResponse, error)
 	// GetContinuousBackup describes the running backup, or else the last one. It needs the read role.
 	GetContinuousBackup(context.Context, *GetContinuousBackupRequest) (*ContinuousBackup, error)
-	// StopContinuousBackup waits up to 6 s for the changes until now to be written, and ends the backup.
-	// It is idempotent. It needs the admin role.
+	// StopContinuousBackup waits up to 6 s, or 20 s on a slow destination, for the changes until now to be written,
+	// and ends the backup. It is idempotent. It needs the admin role.
 	StopContinuousBackup(context.Context, *StopContinuousBackupRequest) (*StopContinuousBackupResponse, error)
 	// RestoreContinuousBackup makes the servers of an empty cluster load one snapshot of a continuous backup,
 	// and reports their progress. Repeat the call, with the response's snapshot_ts, until is_finished; the

@@ -176,6 +176,16 @@ func (c *Catalog) findLastBranch(ctx context.Context, store objectstore.Store, i
 	return nil, errNoBase
 }
 
+// findEndWithoutBase returns the last end above afterTS of a branch without a base, or zero.
+func (c *Catalog) findEndWithoutBase(afterTS keyspace.Timestamp) (endTS keyspace.Timestamp) {
+	for _, b := range c.branches {
+		if len(b.bases) == 0 && b.endTS > afterTS {
+			endTS = max(endTS, b.endTS)
+		}
+	}
+	return endTS
+}
+
 // findSnapshot returns the snapshot of the millisecond that holds until, or the latest one if until is zero.
 // It may still lie in a gap or in a conflict, which listPaths finds.
 func (c *Catalog) findSnapshot(ctx context.Context, store objectstore.Store, id ID, until time.Time) (keyspace.Timestamp, error) {

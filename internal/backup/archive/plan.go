@@ -25,6 +25,8 @@ type Plan struct {
 	Path
 	// History tells the snapshot from one with the same timestamp in a copy of the archive that another history has continued.
 	History string
+	// SkippedUntilTS is the end of the later changes that a restore of the latest time skips, because they have no base. It is zero without any.
+	SkippedUntilTS keyspace.Timestamp
 	// Fallbacks lead to the same snapshot from earlier bases, newest first.
 	Fallbacks []Path
 	// Sorted holds the base's sorted objects, in the order of their keys.
@@ -194,7 +196,11 @@ func VerifySnapshot(
 	if err != nil {
 		return nil, err
 	}
-	return VerifyPaths(ctx, store, header.ID, paths, identity)
+	plan, err := VerifyPaths(ctx, store, header.ID, paths, identity)
+	if err == nil && until.IsZero() {
+		plan.SkippedUntilTS = catalog.findEndWithoutBase(snapshotTS)
+	}
+	return plan, err
 }
 
 // IsDamage reports an error that another path to the snapshot may avoid.
@@ -239,6 +245,7 @@ func (p *Plan) VerifyObjects(ctx context.Context, store objectstore.Store, ident
 			if fallbackErr != nil {
 				return fmt.Errorf("%w; from an earlier base: %w", err, fallbackErr)
 			}
+			fallback.SkippedUntilTS = p.SkippedUntilTS
 			*p = *fallback
 			return p.VerifyObjects(ctx, store, identity, onProgress)
 		} else if err != nil {

@@ -41,6 +41,8 @@ type restoreJob struct {
 
 	// The following are set once the cluster is claimed.
 	template task
+	// skippedUntilTS is that of the plan.
+	skippedUntilTS keyspace.Timestamp
 	// fallbacks lead to the template's snapshot from earlier bases.
 	fallbacks     []archive.Path
 	rangeCount    int
@@ -104,6 +106,9 @@ func (j *restoreJob) reportProgress() {
 	}
 	if snapshotTS != 0 {
 		progress.SnapshotTime = timestamppb.New(snapshotTS.Time())
+	}
+	if j.skippedUntilTS != 0 {
+		progress.SkippedUntil = timestamppb.New(j.skippedUntilTS.Time())
 	}
 	for _, receipt := range j.receipts {
 		progress.RowCount += receipt.RowCount
@@ -209,6 +214,7 @@ func (j *restoreJob) queueRanges(plan *archive.Plan, ranges []keyspace.Range) {
 		Path: new(plan.Path), IsRestore: true, Identity: j.request.Identity,
 	}
 	j.fallbacks = plan.Fallbacks
+	j.skippedUntilTS = plan.SkippedUntilTS
 	for _, keys := range ranges {
 		// An earlier job may have had other ranges, and overlapping receipts would count their rows twice.
 		for _, missing := range restore.ListMissingRanges(keys, j.receipts) {

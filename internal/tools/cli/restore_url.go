@@ -70,8 +70,16 @@ func restoreURL(cmd *cobra.Command, flags *clientFlags, urlFlags *restoreURLFlag
 		return err
 	}
 	defer writeSuspensionNotice(cmd, result.SuspendedHoldCount)
+	if result.SkippedUntil != nil {
+		defer writeSkippedChangesNotice(cmd, result.SkippedUntil.AsTime())
+	}
 	return flags.writeResult(cmd, result, fmt.Sprintf("restored %d rows of snapshot %d, at %s",
 		result.RowCount, result.SnapshotTs, formatBackupTime(result.SnapshotTime.AsTime())))
+}
+
+func writeSkippedChangesNotice(cmd *cobra.Command, skippedUntil time.Time) {
+	fmt.Fprintf(cmd.ErrOrStderr(), "The backup has later changes, until %s. They were skipped, because they follow a gap, "+
+		"and the base after that gap is incomplete.\n", formatBackupTime(skippedUntil))
 }
 
 // verifyURL reads every object that the restore would, in this process.
@@ -93,6 +101,9 @@ func verifyURL(cmd *cobra.Command, flags *clientFlags, url string, options clien
 	err = plan.VerifyObjects(cmd.Context(), store, options.Identity, func(count int) { _ = bar.Add(count) })
 	if _ = bar.Finish(); err != nil {
 		return fmt.Errorf("%s: %w", url, err)
+	}
+	if plan.SkippedUntilTS != 0 {
+		defer writeSkippedChangesNotice(cmd, plan.SkippedUntilTS.Time())
 	}
 	return flags.writeResult(cmd, result, fmt.Sprintf("verified %d objects of snapshot %d, at %s",
 		result.ObjectCount, result.SnapshotTS, formatBackupTime(result.SnapshotTime)))
