@@ -56,6 +56,9 @@ It also runs the writers of c7968569, with and without copies. It fails without 
 
 In the simulation, `TestCopiesLeaveOneHistoryInTheBackup` runs a second cluster on copies of the disks, in step with the first. It and `TestRestoresMatchTheRecordedSale` have late writes and blocked calls.
 
+A suspicion that a rewritten manifest adds later rejections to a restored time did not hold on reading. A manifest follows the seal of every shard at its end, a later fence is dated above that seal,
+and a capture omits what is dated above its window. So a second capture of the window has the same rows (`TestEachFenceIsInOneWindow`).
+
 ## Changed tests
 
 | Test | Change |
@@ -65,3 +68,4 @@ In the simulation, `TestCopiesLeaveOneHistoryInTheBackup` runs a second cluster 
 | `TestContinuousBackupToADirectory` | It pruned before the year 2100, and now prunes before the present. |
 | `TestStoppedBackupMakesNoRequest` | `backup status` now reads a stopped backup's destination. A first change exempted every status, which hid [a regression](bugs/bug-status-reads-stopped-backup.md). The test now allows no request for the cluster's status, and exactly five for one `backup status`. |
 | `TestRestoresMatchTheRecordedSale` | It has more faults, so its seeds give other runs. It runs `backup start` after an accepted loss, and lets the blocked calls end before its `stop`. At seed 20209 one had made the `stop` fail, rightly, and the source had later rejections. |
+| `TestShardThatHasLostBackedUpChangesHaltsTheBackup` | It assumed a checkpoint of the metadata group within 250 ms. Without one, the backup halted for the missing claim, as with 10 of 20 seeds before any change. It now waits for that checkpoint. In 1 of 30 seeds, the first, the shards then get no leader, so the backup only waits. It therefore runs eight seeds: none may write a manifest, at least four must halt for the lost log, and the others must wait for a leader. |

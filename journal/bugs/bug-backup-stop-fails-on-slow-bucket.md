@@ -9,6 +9,6 @@
 **Fix.** A round's check now overlaps the second for which its timestamp settles, and a confirmation is one request, which leaves nine. A stop waits for three of the last healthy rounds if that exceeds 6 s, up to 20 s. Its caller repeats the call meanwhile.
 Acquiring the claim beside the captures would hide two more requests, and was not built.
 
-**Cost.** On such a bucket the lag stays higher than that of c7968569, and a stop takes longer.
+**Cost.** A stop takes longer on such a bucket. The lag has [its own report](bug-slow-destination-exceeds-the-backup-lag.md).
 
 **Test.** `TestStopWaitsForASlowDestination` in `test/sim`.

@@ -38,7 +38,7 @@ var backupRules = []weakenedRule{
 		{"backup/continuous/window_job.go", "j.addRange(keyspace.Range{Start: result.Keys.End, End: keys.End})", ""},
 	}},
 	{"old disks write nothing", "test/sim/TestOldDisksWriteNothingToTheBackup", []edit{
-		{"backup/continuous/check_task.go", "err == nil && c.LastClaim != nil {", "false {"},
+		{"backup/continuous/check_task.go", "if c.LastClaim != nil {", "if false {"},
 	}},
 	{"only one history acquires a claim", "test/sim/TestCopiesLeaveOneHistoryInTheBackup", []edit{
 		{"backup/archive/claim.go", "listed.Position == c.Position && listed.getName() != c.getName()", "false"},
@@ -90,6 +90,15 @@ var backupRules = []weakenedRule{
 	}},
 	{"the cluster's status reads no destination", "test/sim/TestUnverifiedStatusMakesNoRequest", []edit{
 		{"backup/continuous/client.go", "call{IsUnverified: true}", "call{}"},
+	}},
+	{"a slow window overlaps the next round", "test/sim/TestSlowWindowOverlapsTheStartOfTheNextRound", []edit{
+		{"backup/continuous/round_prefetch.go", "r.prefetched = r.prefetchRound(true)", ""},
+	}},
+	{"a check lowers no timeout", "internal/backup/continuous/TestFastCheckKeepsTheTimeoutOfSlowManifests", []edit{
+		{"backup/continuous/dispatcher.go", "kind != kindManifest || sent.Manifest != nil || value > timeout.value", "true"},
+	}},
+	{"a bucket's reads overlap", "internal/backup/continuous/TestTasksReadTheHeaderAndListConcurrently", []edit{
+		{"backup/objectstore/bucket.go", "; !isBucket {", "; isBucket || !isBucket {"},
 	}},
 	{"seals postpone no idle checkpoint", "test/sim/TestIdleShardsCheckpointDuringABackup", []edit{
 		{"kv/shard/changes.go", "counter.CountPeriodicEntry()", "_ = counter"},

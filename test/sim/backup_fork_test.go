@@ -189,28 +189,54 @@ func TestOldDisksWriteNothingToTheBackup(t *testing.T) {
 }
 
 // The only server has lost the end of its log, and a checkpoint has kept the metadata group's record of the backup.
+// If that checkpoint also has the shards' later commits, which is rare, they get no leader, and the backup only waits.
 func TestShardThatHasLostBackedUpChangesHaltsTheBackup(t *testing.T) {
 	t.Parallel()
-	runWithBackup(t, 20*time.Second, func(settings *scenario) { settings.serverCount = 1 }, func(f *injector, sale *backedUpSale) {
+	haltCount := 0
+	for seed := uint64(1); seed <= 8; seed++ {
+		if message := runOnLostLog(t, seed); strings.Contains(message, "has since lost a part of its log") {
+			haltCount++
+		} else {
+			require.Contains(t, message, "to have a leader", "seed %d", seed)
+		}
+	}
+	require.GreaterOrEqual(t, haltCount, 4)
+}
+
+// runOnLostLog requires that the server writes no manifest, and returns the error of its backup's status.
+func runOnLostLog(t *testing.T, seed uint64) (message string) {
+	runSeedWithBackup(t, seed, 20*time.Second, func(settings *scenario) { settings.serverCount = 1 }, func(f *injector, sale *backedUpSale) {
 		f.waitForBackup(f.getWallTime())
 		f.RunFor(2500 * time.Millisecond)
 		copied := f.copyCluster(1) // The next seal follows before the metadata group records the shards' commits again.
 		f.waitForBackup(f.getBackupStatus().RecoverableUntil.AsTime().Add(time.Millisecond))
-		f.RunFor(250 * time.Millisecond)
-		f.killServers()
-		stores := f.servers[0].Disk().ListFiles(dataDirectory + "/store/stores")
-		index := slices.IndexFunc(stores, func(name string) bool {
+		disk := f.servers[0].Disk()
+		stores := disk.ListFiles(dataDirectory + "/store/stores")
+		metadataStore := path.Dir(stores[slices.IndexFunc(stores, func(name string) bool {
 			return strings.HasPrefix(path.Base(path.Dir(name)), fmt.Sprint(keyspace.MetaShardID, "-"))
-		})
-		copied.servers[0].Disk().CopyFrom(path.Dir(stores[index]), f.servers[0].Disk(), path.Dir(stores[index]))
+		})])
+		readStore := func() (contents string) {
+			for _, name := range disk.ListFiles(metadataStore) {
+				contents += string(disk.ReadFile(name))
+			}
+			return contents
+		}
+		formerContents := readStore()
+		for deadline := f.Now() + recoveryTimeout; readStore() == formerContents; f.RunFor(10 * time.Millisecond) {
+			require.Less(t, f.Now(), deadline, "the metadata group has written no checkpoint")
+		}
+		f.RunFor(20 * time.Millisecond) // The checkpoint ends.
+		f.killServers()
+		copied.servers[0].Disk().CopyFrom(metadataStore, disk, metadataStore)
 		files := sale.destination.listNames(t, "changes")
 		copied.start()
 		f.RunFor(10 * time.Second)
-		require.Contains(t, copied.getBackupStatus().Error, "has since lost a part of its log")
+		message = copied.getBackupStatus().Error
 		copied.stop()
 		require.Equal(t, files, sale.destination.listNames(t, "changes"))
 		f.startAll()
 	})
+	return message
 }
 
 // copyDestination returns a destination with the same objects.

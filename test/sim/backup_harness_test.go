@@ -104,6 +104,9 @@ type blockingRuntime struct {
 }
 
 func (c *cluster) getServerRuntime(s *server) loop.Runtime {
+	if c.scenario.sumBackupLatency != nil {
+		return latencyRuntime{s.Process(), c.scenario.sumBackupLatency}
+	}
 	if c.scenario.getBackupDelay == nil {
 		return s.Process()
 	}

@@ -33,6 +33,8 @@ type scenario struct {
 	wrapBackupStore func(server keyspace.Address, store objectstore.Store) objectstore.Store
 	// getBackupDelay, unless nil, returns for how long the next background call of a server's backup service blocks.
 	getBackupDelay func(server keyspace.Address) time.Duration
+	// sumBackupLatency, unless nil, returns the total latency of the destination's requests so far. A call ends after that of its own.
+	sumBackupLatency func() time.Duration
 
 	// usesMemoryEngine selects the engine that drops garbage at once over the production one.
 	usesMemoryEngine bool

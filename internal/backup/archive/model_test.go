@@ -181,6 +181,8 @@ type modelLeader struct {
 	cluster *modelCluster
 	term    int
 	modelRecord
+	// prefetchedTS, unless zero, ends the next window. It is not replicated.
+	prefetchedTS keyspace.Timestamp
 }
 
 var errDeposed = errors.New("another leadership has begun")
@@ -191,7 +193,7 @@ func (m *model) startLeader(c *modelCluster, isRestart bool) {
 	}
 	term, record := c.term, c.record
 	m.startProcess(func(p *modelProcess) {
-		l := &modelLeader{p, c, term, record}
+		l := &modelLeader{p, c, term, record, 0}
 		if l.openClaims = slices.Clone(l.openClaims); m.forgetsOpenClaims {
 			l.openClaims = nil
 		}
@@ -240,7 +242,7 @@ func (l *modelLeader) run(isRestart bool) (err error) {
 func (l *modelLeader) writeRound() error {
 	m := l.model
 	if !m.isRelease && m.random.IntN(20) == 0 { // An outage has lasted too long.
-		l.fromTS, l.endTS, l.pendingTS, l.newBaseTS = 0, 0, 0, 0
+		l.fromTS, l.endTS, l.pendingTS, l.newBaseTS, l.prefetchedTS = 0, 0, 0, 0, 0
 	}
 	if l.newBaseTS != 0 && m.random.IntN(2) == 0 {
 		if err := l.writeWindow(Window{UntilTS: l.newBaseTS}); err != nil {
@@ -256,9 +258,15 @@ func (l *modelLeader) writeRound() error {
 		return errDeposed
 	}
 	if l.pendingTS == 0 {
+		l.pendingTS, l.prefetchedTS = l.prefetchedTS, 0
+	}
+	if l.pendingTS == 0 {
 		l.pendingTS = m.issueTimestamp()
 	}
 	if l.endTS != 0 {
+		if !m.isRelease && m.random.IntN(2) == 0 {
+			l.prefetchedTS = m.issueTimestamp()
+		}
 		if err := l.writeWindow(Window{l.endTS, l.pendingTS}); err != nil {
 			return err
 		}

@@ -60,16 +60,18 @@ func (c *check) run(ctx context.Context, store objectstore.Store, id archive.ID)
 		}
 		return result, err
 	}
-	if err = archive.CheckID(ctx, store, id); err == nil && c.LastClaim != nil {
-		err = archive.CheckEnd(ctx, store, *c.LastClaim)
+	reads := []func() error{func() error { return archive.CheckID(ctx, store, id) }}
+	if c.LastClaim != nil {
+		reads = append(reads, func() error { return archive.CheckEnd(ctx, store, *c.LastClaim) })
 	}
-	switch {
-	case err != nil:
-	case c.AuditedTS != 0:
-		result.FirstBaseTS, err = findFirstBase(ctx, store, c.AuditedTS)
-	default:
-		result.Bases, err = archive.ListBases(ctx, store)
-	}
+	err = objectstore.RunReads(store, append(reads, func() (err error) {
+		if c.AuditedTS != 0 {
+			result.FirstBaseTS, err = findFirstBase(ctx, store, c.AuditedTS)
+		} else {
+			result.Bases, err = archive.ListBases(ctx, store)
+		}
+		return err
+	})...)
 	err = result.takeConflict(err)
 	return result, err
 }

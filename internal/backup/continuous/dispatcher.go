@@ -63,10 +63,11 @@ func (s *Service) dispatchTask(
 	haveAllFailed := getFailureTime(address) > forgottenAt
 	sent.Timeout += requestTimeout
 	s.runTask(within, address, sent, func(result *taskResult, err error) {
-		if err == nil {
-			timeout.observe(timeoutFactor*result.LongestRequest, s.Runtime.Now())
-		} else {
+		// A check has fewer requests than the write of a manifest, so it must not lower the timeout that they share.
+		if err != nil {
 			s.recordServerFailure(address)
+		} else if value := timeoutFactor * result.LongestRequest; kind != kindManifest || sent.Manifest != nil || value > timeout.value {
+			timeout.observe(value, s.Runtime.Now())
 		}
 		if haveAllFailed && getErrorCode(err) == codes.DeadlineExceeded {
 			timeout.observe(2*requestTimeout, s.Runtime.Now())

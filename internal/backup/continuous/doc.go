@@ -9,6 +9,7 @@
 //	control.go       start and stop
 //	status.go        the status, and its check of a backup that writes nothing
 //	rounds.go        the chain of windows, and when a base is due
+//	round_prefetch.go  the check and the timestamp of a round, which overlap a slow window
 //	lineage.go       the claims that keep another history out of the archive, and the halt
 //	job_health.go    the progress of a round or a base, and why it stands still
 //	check_task.go    what the destination holds, before each round and in an audit

@@ -88,17 +88,18 @@ func (c *coordinator) confirmManifest(within scope, writer keyspace.Address, win
 // startManifestTask writes the manifest only into a directory that has the header and every object, and where it acquires the claims.
 func startManifestTask(s *Service, t *hostedTask, store objectstore.Store, done func(*taskResult, error)) {
 	result := new(taskResult)
-	s.runTimedRequest(t, t.Timeout, func(ctx context.Context) (err error) {
-		if err := archive.CheckID(ctx, store, t.Destination.BackupID); err != nil {
-			return err
-		}
-		captures, err := readProgress(ctx, store, t, result)
-		if err != nil || result.IsProgressLost {
-			return err
-		}
+	s.runTimedRequest(t, t.Timeout, func(ctx context.Context) error {
 		manifest := *t.Manifest
-		manifest.Objects = append(listObjects(captures), manifest.Objects...)
-		if result.MissingNames, err = listMissingObjects(ctx, store, manifest.Objects); err != nil || len(result.MissingNames) > 0 {
+		err := objectstore.RunReads(store, func() error { return archive.CheckID(ctx, store, t.Destination.BackupID) }, func() error {
+			captures, err := readProgress(ctx, store, t, result)
+			if err != nil || result.IsProgressLost {
+				return err
+			}
+			manifest.Objects = append(listObjects(captures), manifest.Objects...)
+			result.MissingNames, err = listMissingObjects(ctx, store, manifest.Objects)
+			return err
+		})
+		if err != nil || result.IsProgressLost || len(result.MissingNames) > 0 {
 			return err
 		}
 		if err := archive.AcquireClaims(ctx, store, t.Claims); err != nil {

@@ -70,6 +70,10 @@ type rounds struct {
 	checkFailureCount int
 	// roundDuration is that of the last round without a failure.
 	roundDuration time.Duration
+	// windowDuration is that of the last window's job, and roundStartedAt when the last round's prefetch began.
+	windowDuration, roundStartedAt time.Duration
+	// prefetched is the start of the next round, or nil.
+	prefetched *roundPrefetch
 	// presentTS is the oracle's last answer, or zero, and presentAt when it came.
 	presentTS keyspace.Timestamp
 	presentAt time.Duration
@@ -142,7 +146,7 @@ func (r *rounds) saveStalls() {
 func (r *rounds) restartChain(cause string) {
 	r.service.Logger.Warn("the continuous backup needs a new base, because " + cause)
 	r.work.cancel()
-	r.work, r.nextRound, r.record.Chain, r.base.lastError = r.derive(), nil, chain{}, ""
+	r.work, r.nextRound, r.prefetched, r.record.Chain, r.base.lastError = r.derive(), nil, nil, chain{}, ""
 	r.coordinator.saveRecord(r.work, func() {
 		r.startRound()
 		r.auditChain()
@@ -164,9 +168,13 @@ func getTimestamp(s *Service, within scope, done func(keyspace.Timestamp, error)
 // startRound uses its timestamp only if the destination answers, so one window covers a whole outage.
 func (r *rounds) startRound() {
 	r.nextRound = nil
-	startedAt, isResumed := r.service.Runtime.Now(), r.record.Chain.PendingEndTS != 0
+	isResumed, prefetched := r.record.Chain.PendingEndTS != 0, r.prefetched
+	if prefetched == nil || r.service.Runtime.Now()-prefetched.startedAt > maxPrefetchAge {
+		prefetched = r.prefetchRound(r.isEndVerified && r.checkFailureCount == 0 && !isResumed)
+	}
+	r.prefetched, r.roundStartedAt = nil, prefetched.startedAt
 	finish := func(err error) {
-		duration := r.service.Runtime.Now() - startedAt
+		duration := r.service.Runtime.Now() - prefetched.startedAt
 		if err == nil && r.round.lastError == "" {
 			r.roundDuration = duration
 		}
@@ -180,12 +188,8 @@ func (r *rounds) startRound() {
 		}
 		r.nextRound = r.work.after(max(delay, 0), r.startRound)
 	}
-	selectEnd := r.selectEnd
-	if r.isEndVerified && r.checkFailureCount == 0 && !isResumed {
-		selectEnd = r.prefetchEnd()
-	}
 	r.round.setWait("the destination")
-	r.runCheck(r.work, func(err error) {
+	prefetched.awaitCheck(func(_ struct{}, err error) {
 		switch {
 		case err != nil:
 			finish(err)
@@ -194,7 +198,7 @@ func (r *rounds) startRound() {
 				r.isEndVerified = true
 				r.startBase()
 			}
-			r.extendChain(selectEnd, finish)
+			r.extendChain(prefetched.awaitEnd, finish)
 		}
 	})
 }
@@ -231,7 +235,6 @@ func (r *rounds) observeBases(bases []keyspace.Timestamp) {
 // selectEnd returns a timestamp that is settleDelay old. Once the oracle has left its millisecond, it is the last of that
 // one. A restore of the latest time would otherwise lack commits that a later restore of the same time has.
 func (r *rounds) selectEnd(done func(keyspace.Timestamp, error)) {
-	r.round.setWait("a timestamp")
 	getTimestamp(r.service, r.work, func(untilTS keyspace.Timestamp, err error) {
 		if lastTS := r.record.Lineage.LastClaim.UntilTS; err == nil && untilTS <= lastTS {
 			err = fmt.Errorf("the destination has changes until %s, which is ahead of this cluster's clock", archive.FormatTime(lastTS))
@@ -251,33 +254,18 @@ func (r *rounds) selectEnd(done func(keyspace.Timestamp, error)) {
 	})
 }
 
-// prefetchEnd starts selectEnd, so that its delay overlaps the round's check. It returns a function that waits for the result.
-func (r *rounds) prefetchEnd() func(done func(keyspace.Timestamp, error)) {
-	var deliver func(done func(keyspace.Timestamp, error))
-	var waiter func(keyspace.Timestamp, error)
-	r.selectEnd(func(untilTS keyspace.Timestamp, err error) {
-		if deliver = func(done func(keyspace.Timestamp, error)) { done(untilTS, err) }; waiter != nil {
-			deliver(waiter)
-		}
-	})
-	return func(done func(keyspace.Timestamp, error)) {
-		if r.round.setWait("a timestamp"); deliver == nil {
-			waiter = done
-			return
-		}
-		deliver(done)
-	}
-}
-
 func (r *rounds) extendChain(selectEnd func(func(keyspace.Timestamp, error)), done func(error)) {
 	current := &r.record.Chain
 	if untilTS := current.PendingEndTS; untilTS != 0 {
+		finishTiming := r.schedulePrefetch()
 		r.runWindowJob(archive.Window{AfterTS: current.EndTS, UntilTS: untilTS}, &r.round, func(objects []archive.Object) {
+			finishTiming()
 			current.ChangeCost += computeCost(objects)
 			r.finishWindow(untilTS, done)
 		})
 		return
 	}
+	r.round.setWait("a timestamp")
 	selectEnd(func(untilTS keyspace.Timestamp, err error) {
 		switch {
 		case err != nil:

@@ -36,7 +36,8 @@ const (
 )
 
 // maxRunningCounts bounds the tasks of each kind on one server, and with them its memory.
-var maxRunningCounts = [kindCount]int{kindChanges: 4, kindBase: 2, kindRestore: 4, kindManifest: 4, kindAudit: 1}
+// A task of changes that waits in the queue adds two requests to the lag.
+var maxRunningCounts = [kindCount]int{kindChanges: 8, kindBase: 2, kindRestore: 4, kindManifest: 4, kindAudit: 1}
 
 // task asks a server to capture Window, to restore the snapshot at its UntilTS, to write Manifest, or to run Check. Each poll repeats it.
 type task struct {

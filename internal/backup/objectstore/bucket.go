@@ -13,6 +13,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -166,6 +167,26 @@ func (b bucketStore) Delete(ctx context.Context, names []string) error {
 		}
 		return wrapError("delete", names[index], err)
 	})
+}
+
+// RunReads calls independent reads of store, and returns the error of the first one in reads that fails. For a bucket they
+// run concurrently. For a directory they run in sequence, because each request to a blocked mount holds a thread.
+func RunReads(store Store, reads ...func() error) error {
+	if _, isBucket := store.(bucketStore); !isBucket {
+		for _, read := range reads {
+			if err := read(); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	var group sync.WaitGroup
+	errs := make([]error, len(reads))
+	for index, read := range reads {
+		group.Go(func() { errs[index] = read() })
+	}
+	group.Wait()
+	return cmp.Or(errs...)
 }
 
 // runConcurrently calls request for each index below count, and returns the first error.
