@@ -41,6 +41,10 @@ func (l *leader) requestPlan() {
 	l.group.Loop().After(planDelay, l.whileLeading(func() {
 		e.isRequested = false
 		cluster := l.observeCluster()
+		if cluster.MustShrinkMetaGroup() {
+			// The size is stored, so that neither a new leader nor a node's return makes the group grow through four voters.
+			l.propose(command{MetaVoterCount: placement.ReplicationFactor})
+		}
 		var steps []placement.Step
 		// Planning a large cluster takes milliseconds, which the oracle cannot spare.
 		l.group.Loop().Background(func() { steps = placement.Plan(cluster) }, l.whileLeading(func() {

@@ -74,7 +74,7 @@ type command struct {
 	Loss           lossRecord             `json:",omitzero"`
 	Timers         *timers                `json:",omitzero"`
 	Period         *periodChange          `json:",omitzero"`
-	// MetaVoterCount is the metadata group's target size before Decommission. The entries of earlier releases lack it.
+	// MetaVoterCount is the metadata group's target size, before Decommission if that is set. The entries of earlier releases lack it.
 	MetaVoterCount int `json:",omitzero"`
 }
 

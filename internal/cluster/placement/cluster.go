@@ -11,6 +11,7 @@ package placement
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
@@ -69,6 +70,16 @@ func GetKeptMetaVoterCount(voterCount int, nodes []Node) int {
 		return ReplicationFactor
 	}
 	return voterCount
+}
+
+// MustShrinkMetaGroup reports whether so many nodes have failed that the others cannot hold c.KeptMetaVoterCount voters.
+// Without a spare, the demotion of a failed voter would leave the group at four.
+func (c *Cluster) MustShrinkMetaGroup() bool {
+	if c.KeptMetaVoterCount <= ReplicationFactor {
+		return false
+	}
+	remaining := slices.DeleteFunc(slices.Clone(c.Nodes), func(node Node) bool { return node.mustBeReplaced() })
+	return GetKeptMetaVoterCount(c.KeptMetaVoterCount, remaining) < c.KeptMetaVoterCount
 }
 
 // Health is how far a node can be relied on. Higher is better.
@@ -138,7 +149,7 @@ type Cluster struct {
 	Tables []TableSpec
 	// SplitSizeBytes is the size above which a shard splits.
 	SplitSizeBytes int64
-	// KeptMetaVoterCount is the result of GetKeptMetaVoterCount at the last decommission, or zero.
+	// KeptMetaVoterCount is the result of GetKeptMetaVoterCount at the last decommission, or zero. It falls to three after MustShrinkMetaGroup.
 	KeptMetaVoterCount int
 }
 

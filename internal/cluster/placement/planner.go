@@ -103,7 +103,7 @@ func (s *shardState) hasMemberOn(node *nodeState) bool {
 	return slices.ContainsFunc(s.Replicas, func(r keyspace.Replica) bool { return r.Address == node.Address })
 }
 
-func (n *nodeState) mustBeReplaced() bool {
+func (n *Node) mustBeReplaced() bool {
 	return n.Health == Dead || n.IsDecommissioning || n.HasFailedDisk
 }
 

@@ -40,3 +40,33 @@ func TestZoneOutageAfterADecommissionFromNineServersStopsNoShard(t *testing.T) {
 		require.Len(t, listVoters(), 5)
 	})
 }
+
+func TestMetadataGroupShrinksOnceTheLiveServersCannotHoldFiveVoters(t *testing.T) {
+	runSeeds(t, func(t *testing.T, c *cluster) {
+		c.bootstrapInThreeZones(9)
+		checkZones := func(expected ...int) error {
+			var zones []int
+			for _, member := range c.getStatus().Meta.Replicas {
+				zones = append(zones, slices.Index(c.servers, c.findServer(member.Address))%3)
+			}
+			if slices.Sort(zones); !slices.Equal(zones, expected) {
+				return fmt.Errorf("the metadata members are in the zones %v, expected %v", zones, expected)
+			}
+			return nil
+		}
+		for _, s := range c.servers[5:] {
+			require.NoError(t, c.awaitError(func(done func(error)) { c.metadata.Decommission(s.Address(), done) }))
+		}
+		c.RunFor(10 * time.Second)
+		require.NoError(t, checkZones(0, 0, 1, 1, 2))
+
+		dead := c.servers[4]
+		dead.LosePower()
+		c.waitUntil(func() error { return checkZones(0, 1, 2) })
+
+		c.start(dead)
+		c.RunFor(30 * time.Second)
+		require.NoError(t, checkZones(0, 1, 2), "another growth would pass through four voters")
+		c.requireRows()
+	})
+}
