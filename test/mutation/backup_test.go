@@ -100,6 +100,12 @@ var backupRules = []weakenedRule{
 	{"a bucket's reads overlap", "internal/backup/continuous/TestTasksReadTheHeaderAndListConcurrently", []edit{
 		{"backup/objectstore/bucket.go", "; !isBucket {", "; isBucket || !isBucket {"},
 	}},
+	{"another voter confirms a start", "test/sim/TestStartFailsOnAMetadataLeaderWithoutItsMount", []edit{
+		{"backup/continuous/control.go", "if isDenied {", "if false {"},
+	}},
+	{"another archive denies a manifest", "test/sim/TestHeaderOfAnotherArchiveDeniesAManifest", []edit{
+		{"backup/continuous/check_task.go", "errors.Is(err, archive.ErrDamaged)", "false"},
+	}},
 	{"seals postpone no idle checkpoint", "test/sim/TestIdleShardsCheckpointDuringABackup", []edit{
 		{"kv/shard/changes.go", "counter.CountPeriodicEntry()", "_ = counter"},
 	}},

@@ -13,7 +13,68 @@ import (
 	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 )
 
-// Each test passes only while its bug exists. docs/known-issues.md lists them.
+// serverMounts gives each server a view of the destination that a test can replace.
+type serverMounts map[keyspace.Address]*destination
+
+func (m serverMounts) install(settings *scenario) {
+	settings.serverCount = 3
+	settings.wrapBackupStore = func(server keyspace.Address, store objectstore.Store) objectstore.Store {
+		if m[server] == nil {
+			m[server] = &destination{Store: store, random: rand.New(rand.NewPCG(0, 0))}
+		}
+		return m[server]
+	}
+}
+
+func (m serverMounts) mountOnAll(store objectstore.Store, failureRate float64) {
+	for _, mount := range m {
+		mount.Store, mount.failureRate = store, failureRate
+	}
+}
+
+func TestStartFailsOnAMetadataLeaderWithoutItsMount(t *testing.T) {
+	t.Parallel()
+	mounts := serverMounts{}
+	sale := runWithBackup(t, time.Minute, mounts.install, func(f *injector, sale *backedUpSale) {
+		f.stopBackup()
+		// The shared destination has the earlier archive, or is empty.
+		for _, shared := range []*destination{sale.destination, newDestination(3)} {
+			mounts.mountOnAll(shared, 0)
+			mounts[f.findMetadataLeader().server.Address()].Store = newDestination(2)
+			for range 2 { // The repeat finds the header of the first attempt.
+				require.ErrorContains(t, f.requestBackupStart(backupURL), "no other server finds")
+				require.False(t, f.getBackupStatus().IsRunning)
+			}
+		}
+		mounts.mountOnAll(sale.destination, 0)
+		f.startBackup()
+	})
+	require.NoError(t, sale.restoreAndCheck(t, 1, time.Time{}))
+}
+
+// The other voters fail during the start, so only the confirmation of the manifests can notice.
+func TestHeaderOfAnotherArchiveDeniesAManifest(t *testing.T) {
+	t.Parallel()
+	mounts := serverMounts{}
+	runWithBackup(t, time.Minute, mounts.install, func(f *injector, sale *backedUpSale) {
+		f.stopBackup()
+		mounts.mountOnAll(sale.destination, 1)
+		leaderMount, localDisk := mounts[f.findMetadataLeader().server.Address()], newDestination(2)
+		leaderMount.Store, leaderMount.failureRate = localDisk, 0
+		require.NoError(t, f.requestBackupStart(backupURL))
+		mounts.mountOnAll(sale.destination, 0)
+		leaderMount.Store = localDisk
+		f.RunFor(30 * time.Second)
+		backup := f.getBackupStatus()
+		require.Nil(t, backup.RecoverableUntil)
+		require.NotEmpty(t, backup.Error)
+		require.NotEmpty(t, f.stopBackup().Error)
+		mounts.mountOnAll(sale.destination, 0)
+		f.startBackup()
+	})
+}
+
+// The following tests pass only while their bugs exist. docs/known-issues.md lists them.
 
 func TestKnownBugBackupStartNeedsTheMountOfTheMetadataLeader(t *testing.T) {
 	t.Parallel()
@@ -37,19 +98,9 @@ func TestKnownBugBackupStartNeedsTheMountOfTheMetadataLeader(t *testing.T) {
 
 func TestKnownBugUnconfirmedManifestInACopyOfTheDestinationCounts(t *testing.T) {
 	t.Parallel()
-	mounts := map[keyspace.Address]*destination{}
-	runWithBackup(t, time.Minute, func(settings *scenario) {
-		settings.serverCount = 3
-		settings.wrapBackupStore = func(server keyspace.Address, store objectstore.Store) objectstore.Store {
-			if mounts[server] == nil {
-				mounts[server] = &destination{Store: store, random: rand.New(rand.NewPCG(0, 0))}
-			}
-			return mounts[server]
-		}
-	}, func(f *injector, sale *backedUpSale) {
-		for _, mount := range mounts {
-			mount.failureRate = 1
-		}
+	mounts := serverMounts{}
+	runWithBackup(t, time.Minute, mounts.install, func(f *injector, sale *backedUpSale) {
+		mounts.mountOnAll(sale.destination, 1)
 		leaderMount := mounts[f.findMetadataLeader().server.Address()]
 		leaderMount.Store, leaderMount.failureRate = sale.destination.copyDestination(), 0
 		backup := f.waitForBackup(f.getWallTime().Add(10 * time.Second))
@@ -57,9 +108,7 @@ func TestKnownBugUnconfirmedManifestInACopyOfTheDestinationCounts(t *testing.T) 
 		require.ErrorIs(t, err, archive.ErrNotRecoverable)
 
 		f.stopBackup()
-		for _, mount := range mounts {
-			mount.Store, mount.failureRate = sale.destination, 0
-		}
+		mounts.mountOnAll(sale.destination, 0)
 		f.startBackup()
 	})
 }

@@ -24,6 +24,8 @@ type check struct {
 	AuditedTS keyspace.Timestamp `json:",omitzero"`
 	// Written, unless zero, asks only whether its manifest exists.
 	Written archive.Window `json:",omitzero"`
+	// IsHeaderOnly asks only whether the archive's header exists.
+	IsHeaderOnly bool `json:",omitzero"`
 }
 
 // checkResult describes the destination.
@@ -33,7 +35,8 @@ type checkResult struct {
 	Bases    []keyspace.Timestamp `json:",omitzero"`
 	// FirstBaseTS is zero if AuditedTS cannot be restored.
 	FirstBaseTS keyspace.Timestamp `json:",omitzero"`
-	HasManifest bool               `json:",omitzero"`
+	// IsFound answers Written and IsHeaderOnly.
+	IsFound bool `json:",omitzero"`
 }
 
 // takeConflict turns a conflict into a result, because no other server would avoid it.
@@ -54,9 +57,18 @@ func startCheckTask(s *Service, t *hostedTask, store objectstore.Store, done fun
 }
 
 func (c *check) run(ctx context.Context, store objectstore.Store, id archive.ID) (result checkResult, err error) {
-	if c.Written.UntilTS != 0 { // A server without the header cannot deny the manifest.
-		if result.HasManifest, err = archive.HasManifest(ctx, store, c.Written); err == nil && !result.HasManifest {
-			err = archive.CheckID(ctx, store, id)
+	if c.IsHeaderOnly {
+		err = archive.CheckID(ctx, store, id)
+		if result.IsFound = err == nil; archive.IsDamage(err) {
+			err = nil
+		}
+		return result, err
+	}
+	if c.Written.UntilTS != 0 { // A server that finds another archive denies the manifest. One without any header may only lack its mount.
+		if result.IsFound, err = archive.HasManifest(ctx, store, c.Written); err == nil && !result.IsFound {
+			if err = archive.CheckID(ctx, store, id); errors.Is(err, archive.ErrDamaged) {
+				err = nil
+			}
 		}
 		return result, err
 	}

@@ -172,7 +172,7 @@ func (s *startCall) createArchive(id archive.ID, clusterID string) {
 		s.useStore(func(ctx context.Context, store objectstore.Store) error {
 			return archive.Create(ctx, store, id, clusterID)
 		},
-			func() { s.startChain(archive.Claim{}) })
+			func() { s.confirmArchive(archive.Claim{}) })
 	})
 }
 
@@ -197,7 +197,7 @@ func (s *startCall) findEnd() {
 			s.finish(fmt.Errorf("%s: it has changes until %s, which is ahead of this cluster's clock; name another URL",
 				s.target.URL, archive.FormatTime(end.UntilTS)))
 		case end == last || end.UntilTS == recentTS:
-			s.startChain(end)
+			s.confirmArchive(end)
 		default:
 			s.after(s.coordinator.service.RoundInterval+watchMargin, func() { s.startIfUnchanged(end) })
 		}
@@ -211,7 +211,21 @@ func (s *startCall) startIfUnchanged(end archive.Claim) {
 			return errors.New("a cluster with the same origin as this one is still writing to it; stop that backup first, or name another URL")
 		}
 		return err
-	}, func() { s.startChain(end) })
+	}, func() { s.confirmArchive(end) })
+}
+
+// confirmArchive starts the chain unless the other voters deny the header. A leader without its mount has put that on its own disk.
+func (s *startCall) confirmArchive(end archive.Claim) {
+	address := s.coordinator.service.Address
+	lookup := task{Destination: s.target, Check: &check{IsHeaderOnly: true}, Timeout: minTimeouts[kindManifest]}
+	s.coordinator.confirmWrite(s.scope, address, lookup, func(isDenied bool) {
+		if isDenied {
+			s.finish(fmt.Errorf("%s: server %s has a header there that no other server finds; every server needs the same storage at the URL",
+				s.target.URL, address))
+			return
+		}
+		s.startChain(end)
+	})
 }
 
 func (s *startCall) startChain(end archive.Claim) {

@@ -49,7 +49,9 @@ func (c *coordinator) publishManifest(within scope, sent task, done func(*taskRe
 			done(result, err)
 			return
 		}
-		c.confirmManifest(within, writer, sent.Manifest.Window, func(isDenied bool) {
+		timeout := max(c.service.dispatcher.timeouts[kindManifest].value, minTimeouts[kindManifest])
+		lookup := task{Destination: c.record.destination, Check: &check{Written: sent.Manifest.Window}, Timeout: timeout}
+		c.confirmWrite(within, writer, lookup, func(isDenied bool) {
 			if isDenied {
 				c.service.recordServerFailure(writer)
 				done(nil, fmt.Errorf("%s: server %s has written a manifest that no other server finds; every server needs the same storage at the URL",
@@ -62,8 +64,9 @@ func (c *coordinator) publishManifest(within scope, sent task, done func(*taskRe
 	})
 }
 
-// confirmManifest asks all other voters at once, so that one blocked mount adds nothing to the lag.
-func (c *coordinator) confirmManifest(within scope, writer keyspace.Address, window archive.Window, done func(isDenied bool)) {
+// confirmWrite runs sent, a check of what writer has written, on all other voters at once, so that one blocked mount adds
+// nothing to the lag. The write is denied if none finds it, and at least one answers.
+func (c *coordinator) confirmWrite(within scope, writer keyspace.Address, sent task, done func(isDenied bool)) {
 	c.getLayout(within, func(layout *meta.Status) {
 		others := slices.DeleteFunc(listReplicas(layout, layout.Meta), func(address keyspace.Address) bool { return address == writer })
 		if len(others) == 0 {
@@ -71,16 +74,14 @@ func (c *coordinator) confirmManifest(within scope, writer keyspace.Address, win
 			return
 		}
 		asking, openCount, isDenied := within.derive(), len(others), false
-		timeout := max(c.service.dispatcher.timeouts[kindManifest].value, minTimeouts[kindManifest])
 		for _, address := range others {
-			c.service.runTask(asking, address, task{Destination: c.record.destination, Check: &check{Written: window}, Timeout: timeout},
-				func(result *taskResult, err error) {
-					isFound := err == nil && result.HasManifest
-					if openCount, isDenied = openCount-1, isDenied || err == nil; isFound || openCount == 0 {
-						asking.cancel()
-						done(isDenied && !isFound)
-					}
-				})
+			c.service.runTask(asking, address, sent, func(result *taskResult, err error) {
+				isFound := err == nil && result.IsFound
+				if openCount, isDenied = openCount-1, isDenied || err == nil; isFound || openCount == 0 {
+					asking.cancel()
+					done(isDenied && !isFound)
+				}
+			})
 		}
 	})
 }
