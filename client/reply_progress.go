@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc/credentials"
 )
@@ -39,6 +40,8 @@ func (c progressCredentials) Clone() credentials.TransportCredentials {
 type progressConnection struct {
 	net.Conn
 	hasResponded *atomic.Bool
+	// largeWriteAt is the start of the latest write of minLargeRequestBytes, or nil.
+	largeWriteAt atomic.Pointer[time.Time]
 
 	header     [9]byte // Of the current frame: length:u24 type:u8 flags:u8 stream:u32.
 	headerSize int
@@ -66,4 +69,17 @@ func (c *progressConnection) Read(buffer []byte) (int, error) {
 		}
 	}
 	return size, err
+}
+
+func (c *progressConnection) Write(buffer []byte) (int, error) {
+	if len(buffer) >= minLargeRequestBytes {
+		c.largeWriteAt.Store(new(time.Now()))
+	}
+	return c.Conn.Write(buffer)
+}
+
+// mayBeUploading reports whether the peer's silence may be that of a slow link. Buffers hide how much of a write has arrived.
+func (c *progressConnection) mayBeUploading(now time.Time) bool {
+	writtenAt := c.largeWriteAt.Load()
+	return writtenAt != nil && now.Sub(*writtenAt) < maxStreamSilence
 }

@@ -31,7 +31,7 @@ func (c slowConnection) Read(buffer []byte) (int, error) {
 	return size, err
 }
 
-type slowListener struct{ *bufconn.Listener }
+type slowListener struct{ net.Listener }
 
 func (l slowListener) Accept() (net.Conn, error) {
 	connection, err := l.Listener.Accept()
@@ -81,6 +81,33 @@ func TestLargeRequestArrivesOverASlowLink(t *testing.T) {
 		})
 		_, err := store.AdjustStock(t.Context(), &jorvikv1.AdjustStockRequest{Reason: strings.Repeat("x", 5*linkBytesPerSecond)})
 		require.NoError(t, err)
+	})
+}
+
+// The orders and the health checks behind them get no answer for longer than a stream may stall.
+func TestConnectionIsKeptWhileItsOrdersAreUploaded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) })
+		listener, config := bufconn.Listen(1<<20), client.Config{Addresses: []string{"127.0.0.1:1"}}
+		serverOptions := []grpc.ServerOption{grpc.StaticStreamWindowSize(2 << 20), grpc.StaticConnWindowSize(16 << 20)}
+		// Three layers give a third of linkBytesPerSecond.
+		serveGateway(t, &mockGateway{serverOptions: serverOptions}, slowListener{slowListener{slowListener{listener}}})
+		var connectionCount atomic.Int64
+		config.AddDialOption(grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
+			connectionCount.Add(1)
+			return listener.DialContext(ctx)
+		}))
+		store := newClient(t, config)
+		results := make(chan client.Result, 1000)
+		for number := range cap(results) {
+			request := newOrder(number)
+			request.Metadata = map[string]string{"note": strings.Repeat("x", 900)}
+			store.PlaceOrderAsync(request, func(result client.Result) { results <- result })
+		}
+		for range cap(results) {
+			require.Equal(t, client.StatusCommitted, (<-results).Status)
+		}
+		require.EqualValues(t, 1, connectionCount.Load())
 	})
 }
 

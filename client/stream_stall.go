@@ -99,7 +99,7 @@ func (s *orderSender) replaceStalledStreams(now time.Time, streams []*orderStrea
 	}
 	// HAProxy stops reading a whole connection whose stream is blocked, so only a new one reaches another gateway.
 	if progress.silence > maxStreamStall && !s.client.config.DisableRetries && s.gateway.checks.isUnanswered(now, checkWindow) {
-		if socket := s.gateway.socket.Swap(nil); socket != nil {
+		if socket := s.gateway.socket.Load(); socket != nil && !socket.mayBeUploading(now) && s.gateway.socket.CompareAndSwap(socket, nil) {
 			go func() { _ = socket.Close() }() // TLS may wait to send its alert. gRPC fails the calls, and connects again.
 		}
 	}
