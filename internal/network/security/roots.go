@@ -15,7 +15,7 @@ const pemBlockStart = "-----BEGIN"
 // pemBoundaryPattern matches the first and the last line of a block, whatever lies between them.
 var pemBoundaryPattern = regexp.MustCompile(`-----(BEGIN|END)`)
 
-// loadRoots fails if any certificate of the file is damaged. AppendCertsFromPEM would skip it.
+// loadRoots fails if any certificate of the file is damaged, or looks so to crypto/x509. AppendCertsFromPEM would skip it.
 func loadRoots(path string) (*x509.CertPool, error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
@@ -33,7 +33,7 @@ func loadRoots(path string) (*x509.CertPool, error) {
 		certificateCount++
 		certificate, err := parseRoot(block.Bytes)
 		if err != nil {
-			return nil, fmt.Errorf("certificate %d of %s is damaged: %w", certificateCount, path, err)
+			return nil, fmt.Errorf("certificate %d of %s is damaged or unsupported; replace or remove it: %w", certificateCount, path, err)
 		}
 		roots.AddCert(certificate)
 	}

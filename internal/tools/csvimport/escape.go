@@ -98,9 +98,10 @@ func isPadding(r rune) bool {
 }
 
 // isSpreadsheetArtifact reports whether cell is more likely written by a spreadsheet than an identifier.
+// Like getEscapes, it ignores apostrophes at the end.
 func isSpreadsheetArtifact(cell string) bool {
 	const maxArtifactSize = 64
-	if len(cell) < 2 || len(cell) > maxArtifactSize {
+	if cell = strings.TrimRight(cell, "'"); len(cell) < 2 || len(cell) > maxArtifactSize {
 		return false
 	}
 	// This spares nearly every identifier the regular expressions.

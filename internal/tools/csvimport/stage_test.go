@@ -205,7 +205,7 @@ func TestEscapedIdentifierIsNoFormulaAndImportsUnchanged(t *testing.T) {
 }
 
 func FuzzEscapeText(f *testing.F) {
-	for _, identifier := range []string{"'", "'7700123", "'tis", `="007"`, " a;'=b '", "Total units", "(2 rows)", "a\u00a0b", "caf\ufffd"} {
+	for _, identifier := range []string{"'", "'7700123", "'tis", `="007"`, " a;'=b '", "Total units", "(2 rows)", "a\u00a0b", "caf\ufffd", "#'", "#shoppin'"} {
 		f.Add(identifier)
 	}
 	f.Fuzz(func(t *testing.T, identifier string) {
