@@ -12,10 +12,10 @@ import (
 	"github.com/jorvik-market/jorvik/internal/kv/txn"
 )
 
-// A pass is entitled to read the changes of maxLiveSpan at once, and those of catchUpSpeed seconds in each further
+// A pass is entitled to read the changes of MaxLiveSpan at once, and those of catchUpSpeed seconds in each further
 // second. Only beyond that do its scans yield to orders, so a consumer catches up under any load, at a bounded cost.
 const (
-	maxLiveSpan  = 10 * time.Second
+	MaxLiveSpan  = 10 * time.Second
 	catchUpSpeed = 4
 )
 
@@ -67,7 +67,7 @@ func (w *OrderWatch) buildScan(now time.Duration, p *pass, source *scanRange) tx
 	scannedSpan := p.getSpan().Seconds() * float64(p.scannedWidth) / float64(w.partition.End-w.partition.Start)
 	request := txn.ScanRequest{
 		SnapshotTS: p.snapshotTS, Start: source.nextKey, End: source.unsent.End.Key(),
-		IsUrgent: scannedSpan <= (maxLiveSpan + catchUpSpeed*(now-p.startedAt)).Seconds(),
+		IsUrgent: scannedSpan <= (MaxLiveSpan + catchUpSpeed*(now-p.startedAt)).Seconds(),
 		Filter:   kv.ScanFilter{ChangedAfter: p.afterTS},
 	}
 	request.Limit, request.Filter.MaxBytes = w.sizer.getLimits(p, source, w.window.size)

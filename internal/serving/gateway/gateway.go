@@ -93,7 +93,7 @@ type Gateway struct {
 	// reachedAt is the time of the last successful probe of the cluster.
 	reachedAt atomic.Pointer[time.Time]
 
-	pageRows, writtenRows, watchWindows *semaphore.Weighted
+	pageRows, writtenRows, watchWindows, catchUpWindows *semaphore.Weighted
 	// isClosing is set by Close, and policy.Draining is done Config.DrainDelay later.
 	isClosing  atomic.Bool
 	startDrain context.CancelFunc
@@ -109,7 +109,8 @@ func Start(config Config) *Gateway {
 	g := &Gateway{
 		config: config, budget: resources, traffic: traffic.NewRecorder(),
 		pageRows: semaphore.NewWeighted(resources.Limits.PageRowCount), writtenRows: semaphore.NewWeighted(resources.Limits.WrittenRowCount),
-		watchWindows: semaphore.NewWeighted(resources.Limits.WatchWindowCount),
+		watchWindows:   semaphore.NewWeighted(resources.Limits.WatchWindowCount),
+		catchUpWindows: semaphore.NewWeighted((resources.Limits.WatchWindowCount + 1) / 2),
 	}
 	g.policy = &admission.Policy{
 		Authenticator: config.Authenticator, Budget: resources, GracePeriod: defaultGracePeriod, MaxConnectionAge: config.MaxConnectionAge,

@@ -44,6 +44,7 @@ func (g *Gateway) watchOrders(ctx context.Context, request *jorvikv1.WatchOrders
 		watch.ReadNext(done)
 	}
 	for cursor := request.AfterTs; ; {
+		window.cursor = cursor
 		// runMethod reserves the window before ReadNext fills it.
 		memory.FixedCost = callCost + window.resize()
 		response, err := runMethod(ctx, g, readNext, window)

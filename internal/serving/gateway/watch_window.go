@@ -1,6 +1,9 @@
 package gateway
 
 import (
+	"time"
+
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/orders/feed"
 	"github.com/jorvik-market/jorvik/internal/serving/gateway/budget"
 )
@@ -10,13 +13,17 @@ import (
 type watchWindow struct {
 	gateway *Gateway
 	watch   *feed.OrderWatch
+	cursor  uint64
 	size    int
-	hasSlot bool
+	// hasCatchUpSlot implies hasSlot.
+	hasSlot, hasCatchUpSlot bool
 }
 
 // resize precedes each read, and returns the cost of the part beyond feed.MinWindowBytes, which lasts until the next call.
 func (w *watchWindow) resize() (excessCost int64) {
-	w.hasSlot = w.hasSlot || w.gateway.watchWindows.TryAcquire(1)
+	if !w.hasSlot {
+		w.tryAcquireSlot()
+	}
 	w.watch.SetSmallWindow(!w.hasSlot)
 	w.size = w.watch.ResizeWindow(func(size int) bool { return w.hasSlot && w.gateway.budget.Memory.CanGrowWatchWindow(size) })
 	return budget.EstimateWatchWindowCost(w.size) - w.estimateBaseCost()
@@ -42,7 +49,23 @@ func (w *watchWindow) finishRead() (retainedCost int64) {
 	return 0
 }
 
+// tryAcquireSlot leaves half of the slots to live watches, which could not keep up with a sale through a small window.
+func (w *watchWindow) tryAcquireSlot() {
+	if time.Since(keyspace.Timestamp(w.cursor).Time()) > feed.MaxLiveSpan {
+		if w.hasCatchUpSlot = w.gateway.catchUpWindows.TryAcquire(1); !w.hasCatchUpSlot {
+			return
+		}
+	}
+	if w.hasSlot = w.gateway.watchWindows.TryAcquire(1); !w.hasSlot {
+		w.releaseSlot()
+	}
+}
+
 func (w *watchWindow) releaseSlot() {
+	if w.hasCatchUpSlot {
+		w.hasCatchUpSlot = false
+		w.gateway.catchUpWindows.Release(1)
+	}
 	if w.hasSlot {
 		w.hasSlot = false
 		w.gateway.watchWindows.Release(1)

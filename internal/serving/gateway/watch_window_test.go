@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	jorvikv1 "github.com/jorvik-market/jorvik/api/jorvik/v1"
+	"github.com/jorvik-market/jorvik/internal/base/keyspace"
 	"github.com/jorvik-market/jorvik/internal/orders/feed"
 )
 
@@ -41,4 +43,32 @@ func TestWatchesBeyondTheirShareGetSmallWindowsAndEveryOrder(t *testing.T) {
 		windows[watchCount-1].resize()
 		return windows[watchCount-1].size == feed.MinWindowBytes
 	})
+}
+
+// openWatchWindows returns the windows of count watches at cursor, as sized for their first reads.
+func (f *fixture) openWatchWindows(t *testing.T, count int, cursor uint64) (windows []*watchWindow) {
+	for range count {
+		watch, err := f.gateway.orders.WatchOrders(new(jorvikv1.WatchOrdersRequest))
+		require.NoError(t, err)
+		window := &watchWindow{gateway: f.gateway, watch: watch, cursor: cursor}
+		window.resize()
+		windows = append(windows, window)
+	}
+	return windows
+}
+
+func TestCatchUpsLeaveAFullWindowToALiveWatch(t *testing.T) {
+	f := startSmallFixture(t)
+	require.Equal(t, feed.MinWindowBytes, f.openWatchWindows(t, 40, 0)[0].size)
+	require.Equal(t, feed.MinWindowBytes, f.openWatchWindows(t, 1, uint64(keyspace.NewTimestamp(time.Now())))[0].size)
+}
+
+// A window cannot shrink while it holds rows.
+func TestKnownBugLiveWatchesThatFallBehindKeepTheirFullWindows(t *testing.T) {
+	f := startSmallFixture(t)
+	for _, window := range f.openWatchWindows(t, 40, uint64(keyspace.NewTimestamp(time.Now()))) {
+		window.cursor = 0
+		window.resize()
+	}
+	require.Equal(t, feed.SmallWindowBytes, f.openWatchWindows(t, 1, uint64(keyspace.NewTimestamp(time.Now())))[0].size)
 }
