@@ -11,3 +11,5 @@
 **Cost.** From the third changed report of a tick on, a degradation is found up to 100 ms later.
 
 **Tests.** `TestManyChangedReportsStartFewClassificationsAndBlockNoReader`.
+
+**Reruns.** On six idle cores the longest gap was 2.4, 1.1 and 2.0 s, against 33.0, 5.9 and 2.2 s for c7968569. One run on a heavily loaded machine failed, with 4.8 s.

@@ -11,3 +11,5 @@
 **Cost.** A gateway with more than four bad links finds their relays later.
 
 **Tests.** `TestSilentZoneAddsFewProbesAndDelaysNoRelayOfABadLink`.
+
+**Still open.** On idle cores the script passes two runs of three, with gaps of 7.2, 2.8 and 4.3 s against 23.8, 10.6 and 6.1 s for c7968569. On a heavily loaded machine the gap was 12.2 s. The remaining cause is unknown.
