@@ -83,7 +83,7 @@ var backupRules = []weakenedRule{
 		{"backup/archive/prune.go", "_, err = catalog.listPaths(latestTS)", "_ = latestTS"},
 	}},
 	{"a stop waits for a slow destination", "test/sim/TestStopWaitsForASlowDestination", []edit{
-		{"backup/continuous/rounds.go", "r.roundDuration = duration", ""},
+		{"backup/continuous/rounds.go", "r.record.RoundDuration = duration", ""},
 	}},
 	{"any voter writes a large manifest", "test/sim/TestLargeBaseFinishesWithoutTheLeadersDestination", []edit{
 		{"backup/continuous/window_job.go", "len(objects) > maxSentObjectCount {", "false {"},
@@ -105,6 +105,9 @@ var backupRules = []weakenedRule{
 	}},
 	{"another archive denies a manifest", "test/sim/TestHeaderOfAnotherArchiveDeniesAManifest", []edit{
 		{"backup/continuous/check_task.go", "errors.Is(err, archive.ErrDamaged)", "false"},
+	}},
+	{"the record has the duration of a round", "test/sim/TestStopAfterAFailoverWaitsForASlowDestination", []edit{
+		{"backup/continuous/coordinator.go", "RoundDuration time.Duration `json:\",omitzero\"`", "RoundDuration time.Duration `json:\"-\"`"},
 	}},
 	{"seals postpone no idle checkpoint", "test/sim/TestIdleShardsCheckpointDuringABackup", []edit{
 		{"kv/shard/changes.go", "counter.CountPeriodicEntry()", "_ = counter"},

@@ -51,8 +51,8 @@ func (c confirmationCounter) GetSizes(ctx context.Context, names []string) (map[
 	return c.destination.GetSizes(ctx, names)
 }
 
-// measureHighestLag gives each request the latency.
-func measureHighestLag(t *testing.T, latency time.Duration) (highestLag time.Duration) {
+// runWithLatency gives each request the latency, and calls run once the rounds have adapted to it.
+func runWithLatency(t *testing.T, latency time.Duration, run func(*injector)) {
 	var counted *destination
 	sale := runWithBackup(t, time.Minute, func(settings *scenario) {
 		settings.wrapBackupStore = func(_ keyspace.Address, store objectstore.Store) objectstore.Store {
@@ -67,12 +67,20 @@ func measureHighestLag(t *testing.T, latency time.Duration) (highestLag time.Dur
 	}, func(f *injector, sale *backedUpSale) {
 		counted = sale.destination
 		f.RunFor(15 * time.Second)
+		run(f)
+		counted = nil
+		f.startBackup()
+	})
+	require.NoError(t, sale.restoreAndCheck(t, 1, time.Time{}))
+}
+
+func measureHighestLag(t *testing.T, latency time.Duration) (highestLag time.Duration) {
+	runWithLatency(t, latency, func(f *injector) {
 		for range 400 {
 			f.RunFor(100 * time.Millisecond)
 			highestLag = max(highestLag, time.Duration(f.getBackupStatus().LagMs)*time.Millisecond)
 		}
 	})
-	require.NoError(t, sale.restoreAndCheck(t, 1, time.Time{}))
 	t.Logf("the highest lag is %v", highestLag)
 	return highestLag
 }
@@ -87,4 +95,18 @@ func TestKnownBugSlowDestinationExceedsTheBackupLag(t *testing.T) {
 func TestSlowWindowOverlapsTheStartOfTheNextRound(t *testing.T) {
 	t.Parallel()
 	require.Less(t, measureHighestLag(t, 400*time.Millisecond), 8*time.Second)
+}
+
+func TestStopAfterAFailoverWaitsForASlowDestination(t *testing.T) {
+	t.Parallel()
+	runWithLatency(t, 600*time.Millisecond, func(f *injector) {
+		formerLeader := f.findMetadataLeader().server
+		f.transferMetadataLeadership()
+		f.RunFor(500 * time.Millisecond)
+		require.NotEqual(t, formerLeader.Address(), f.findMetadataLeader().server.Address())
+		stopTime := f.getWallTime()
+		stopped := f.stopBackup()
+		require.Empty(t, stopped.Error)
+		require.False(t, stopped.RecoverableUntil.AsTime().Before(stopTime.Truncate(time.Millisecond)))
+	})
 }

@@ -266,7 +266,7 @@ func (c *coordinator) stopBackup(done statusCallback) {
 		c.service.Logger.Info("continuous backup stopped", "url", c.record.URL)
 		c.respondWhenSaved(done)
 	}
-	timeout := min(max(controlTimeout, stopRoundCount*c.rounds.roundDuration), maxStopTimeout).Round(time.Second)
+	timeout := min(max(controlTimeout, stopRoundCount*c.record.RoundDuration), maxStopTimeout).Round(time.Second)
 	within, finish := c.beginControl(timeout, func() {
 		stop(cmp.Or(c.rounds.getError(), fmt.Sprintf("the servers did not finish within %v", timeout)))
 	})

@@ -23,6 +23,8 @@ type record struct {
 	RecoverableFromTS, RecoverableUntilTS keyspace.Timestamp
 	Chain                                 chain
 	Lineage                               lineage
+	// RoundDuration is that of the last round without a failure. It tells the next leadership that the destination is slow.
+	RoundDuration time.Duration `json:",omitzero"`
 	// StopFailure says why the backup has stopped without the latest changes, or is empty.
 	StopFailure string `json:",omitzero"`
 	// KnownArchives are the last ones, oldest first.

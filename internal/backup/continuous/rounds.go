@@ -68,8 +68,6 @@ type rounds struct {
 	// extendedAt is when the last window was finished, and checkFailureCount counts the failed rounds since.
 	extendedAt        time.Duration
 	checkFailureCount int
-	// roundDuration is that of the last round without a failure.
-	roundDuration time.Duration
 	// windowDuration is that of the last window's job, and roundStartedAt when the last round's prefetch began.
 	windowDuration, roundStartedAt time.Duration
 	// prefetched is the start of the next round, or nil.
@@ -84,6 +82,9 @@ type rounds struct {
 func startRounds(c *coordinator) *rounds {
 	r := &rounds{scope: c.derive(), coordinator: c, service: c.service, record: &c.record}
 	r.work, r.extendedAt = r.derive(), r.service.Runtime.Now()
+	if duration := r.record.RoundDuration; duration > r.service.RoundInterval { // The first check would time out on each voter in turn.
+		r.service.dispatcher.timeouts[kindManifest].observe(min(duration, maxStopTimeout/stopRoundCount), r.extendedAt)
+	}
 	switch known := &r.record.Lineage; {
 	case r.isHalted():
 	case known.ClusterID != r.service.Metadata.GetClusterID():
@@ -176,7 +177,7 @@ func (r *rounds) startRound() {
 	finish := func(err error) {
 		duration := r.service.Runtime.Now() - prefetched.startedAt
 		if err == nil && r.round.lastError == "" {
-			r.roundDuration = duration
+			r.record.RoundDuration = duration
 		}
 		delay := r.service.RoundInterval - duration
 		if err != nil { // The next attempt asks another server.
