@@ -5,6 +5,7 @@
 # A counter may rise before a process's first scrape, where increase() misses it. A rule for one
 # event therefore also fires for any count of a process that has started in the last ten minutes.
 # The metadata leader's gauges are 0 while that leader changes. max_over_time keeps that from restarting a rule's wait.
+# A rule that each restart of a server triggers uses it only during such a change, or a rolling restart would fire it.
 groups:
   - name: jorvik-availability
     interval: 5s
@@ -28,7 +29,9 @@ groups:
           summary: "No gateway is ready, so no order can be placed. The /readyz of each names the cause."
       - alert: JorvikLastingCondition
         # A restart or a move has such conditions for a while.
-        expr: max by (code) (max_over_time(jorvik_conditions[30s])) > 0
+        expr: >-
+          max by (code) (jorvik_conditions) > 0 or max by (code) (max_over_time(jorvik_conditions[30s])) > 0
+          and on () (changes(jorvik_meta_is_leader[15s]) > 0 or absent(jorvik_meta_is_leader == 1))
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -59,7 +62,9 @@ groups:
           summary: "{{ $labels.instance }} has found the cluster in an earlier state. Do not stop it, and see CLUSTER_ROLLED_BACK in the runbook."
       - alert: JorvikShardsUnderReplicated
         # Every restart raises the gauge until the node has caught up and votes again.
-        expr: max(max_over_time(jorvik_meta_under_replicated_shards[30s])) > 0
+        expr: >-
+          max(jorvik_meta_under_replicated_shards) > 0 or max(max_over_time(jorvik_meta_under_replicated_shards[30s])) > 0
+          and on () (changes(jorvik_meta_is_leader[15s]) > 0 or absent(jorvik_meta_is_leader == 1))
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -22,6 +22,8 @@ const (
 	increasing  = "0+1x1000"
 	// interrupted is a lasting fault under a metadata leader that changes every 100 s.
 	interrupted = "31+0x17 0 0 31+0x17 0 0 31+0x17 0 0 31+0x17 0 0"
+	// changingLeader is jorvik_meta_is_leader during interrupted. The gauges stay 0 for one sample after the election.
+	changingLeader = "1+0x17 0 1 1+0x17 0 1 1+0x17 0 1 1+0x17 0 1"
 )
 
 // inputSeries maps the name of each series, with its labels, to its values.
@@ -48,7 +50,7 @@ func listConditionCases() (cases []alertCase) {
 		panic(err)
 	}
 	for _, match := range regexp.MustCompile(`Code = (".*")`).FindAllSubmatch(source, -1) {
-		cases = append(cases, alertCase{"305s", inputSeries{fmt.Sprintf("jorvik_conditions{code=%s}", match[1]): interrupted}})
+		cases = append(cases, alertCase{"305s", inputSeries{fmt.Sprintf("jorvik_conditions{code=%s}", match[1]): interrupted, "jorvik_meta_is_leader": changingLeader}})
 	}
 	return cases
 }
@@ -70,7 +72,7 @@ var casesByAlert = map[string][]alertCase{
 	"JorvikShardsWithoutLeader":   {{"20s", inputSeries{"jorvik_meta_leaderless_shards": constantOne}}},
 	"JorvikCommitsMissing":        {{"15s", inputSeries{"jorvik_replica_shards_missing_commits": constantOne}}},
 	"JorvikClusterRolledBack":     {{"5m", inputSeries{"jorvik_gateway_rolled_back": "0 1 0+0x1000"}}},
-	"JorvikShardsUnderReplicated": {{"6m", inputSeries{"jorvik_meta_under_replicated_shards": interrupted}}},
+	"JorvikShardsUnderReplicated": {{"6m", inputSeries{"jorvik_meta_under_replicated_shards": interrupted, "jorvik_meta_is_leader": changingLeader}}},
 	"JorvikServerDegraded":        {{"70s", inputSeries{"jorvik_degraded": constantOne}}},
 	"JorvikLinkDegraded":          {{"70s", inputSeries{"jorvik_relayed_link": constantOne}}},
 	"JorvikMajorityInOneZone":     {{"6m", inputSeries{"jorvik_meta_single_zone_shards": interrupted}}},
@@ -138,6 +140,11 @@ func TestEachAlertFiresWithinASale(t *testing.T) {
 		"up": constantOne, `jorvik_ready{role="gateway"}`: constantOne, "jorvik_meta_is_leader": constantOne, "process_start_time_seconds": constantOne,
 		"jorvik_meta_safe_point_timestamp_seconds": "0+0x1000", `jorvik_rare_path_total{path="replica_lost"}`: constantOne,
 	}}, "absent(ALERTS)")
+	rollingRestart := strings.Repeat("1 1 1 0 0 0 ", 15)
+	tests += formatRuleTest(alertCase{"6m", inputSeries{
+		"jorvik_meta_is_leader": constantOne, `jorvik_ready{role="gateway"}`: constantOne,
+		"jorvik_meta_under_replicated_shards": rollingRestart, `jorvik_conditions{code="NODE_DOWN"}`: rollingRestart,
+	}}, `absent(count(ALERTS{alertstate="firing"}))`)
 	testPath := filepath.Join(t.TempDir(), "tests.yml")
 	require.NoError(t, os.WriteFile(testPath, []byte(tests), 0o600))
 	output, err := exec.CommandContext(t.Context(), prerequisite.FindProgram(t, "promtool"), "test", "rules", testPath).CombinedOutput()
