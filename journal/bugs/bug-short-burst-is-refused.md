@@ -14,5 +14,5 @@
 
 **What failed.** With longer queues alone, 39% were still refused: the burst took 1.2 s. Extending the wait only if over half of the backlog had started within 1 s failed in one burst of three.
 
-**Changed tests.** `TestInboxTakesABurstAndStaysShortUnderOverload` measures the wait after 2 s of overload instead of 1 s, since the inbox must now accept a second of work. At four times the capacity it fills after 0.33 s, and draining that takes 1 s, so no inbox that keeps the promise about bursts can be short at 1 s. Its limits are the same.
+**Changed tests.** `TestInboxTakesABurstAndStaysShortUnderOverload` measures the wait after 1.4 s of overload instead of 1 s, since the inbox must now accept a second of work. At four times the capacity it fills after 0.33 s, and draining that takes 1 s, so no inbox that keeps the promise about bursts can be short at 1 s. Its limits are the same.
 `TestOrdersAreRefusedOutsideALoopThatHasNoTime` sends 12,000 carts instead of 8,000, whose 816,000 keys must now be accepted. Its checks are the same.

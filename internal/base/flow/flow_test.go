@@ -166,7 +166,7 @@ func TestInboxTakesABurstAndStaysShortUnderOverload(t *testing.T) {
 		}
 		return wait, refusedCount
 	}
-	wait, refusedCount := runTurns(2*burstTimeout, 4*maxTurnKeys)
+	wait, refusedCount := runTurns(1400*time.Millisecond, 4*maxTurnKeys)
 	require.Positive(t, refusedCount)
 	require.Less(t, wait, slowLatency, "wait under overload")
 
