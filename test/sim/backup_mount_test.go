@@ -52,6 +52,30 @@ func TestStartFailsOnAMetadataLeaderWithoutItsMount(t *testing.T) {
 	require.NoError(t, sale.restoreAndCheck(t, 1, time.Time{}))
 }
 
+func TestHeaderOfARefusedStartTakesNoLaterBackup(t *testing.T) {
+	t.Parallel()
+	mounts := serverMounts{}
+	runWithBackup(t, time.Minute, mounts.install, func(f *injector, sale *backedUpSale) {
+		f.stopBackup()
+		shared, localDisk := newDestination(3), newDestination(2)
+		leaderMount := mounts[f.findMetadataLeader().server.Address()]
+		mounts.mountOnAll(shared, 0)
+		leaderMount.Store = localDisk
+		require.ErrorContains(t, f.requestBackupStart(backupURL), "no other server finds")
+		mounts.mountOnAll(shared, 0)
+		f.startBackup()
+		f.waitForBackup(f.getWallTime())
+
+		mounts.mountOnAll(newDestination(4), 0)
+		leaderMount.Store = localDisk
+		f.RunFor(30 * time.Second)
+		require.NotEmpty(t, f.getBackupStatus().Error)
+		require.NotEmpty(t, f.stopBackup().Error)
+		mounts.mountOnAll(sale.destination, 0)
+		f.startBackup()
+	})
+}
+
 // The other voters fail during the start, so only the confirmation of the manifests can notice.
 func TestHeaderOfAnotherArchiveDeniesAManifest(t *testing.T) {
 	t.Parallel()

@@ -35,7 +35,7 @@ const (
 // knownArchive is one that this cluster has written to, or tried to create.
 type knownArchive struct {
 	ID archive.ID
-	// PendingURL is set until the header has been seen there. Its write may take effect at any time, so each attempt writes the same one.
+	// PendingURL is set until the header has been written or seen there. Its write may take effect at any time, so each attempt writes the same one.
 	PendingURL string `json:",omitzero"`
 }
 
@@ -171,8 +171,11 @@ func (s *startCall) createArchive(id archive.ID, clusterID string) {
 	c.saveRecord(s.scope, func() {
 		s.useStore(func(ctx context.Context, store objectstore.Store) error {
 			return archive.Create(ctx, store, id, clusterID)
-		},
-			func() { s.confirmArchive(archive.Claim{}) })
+		}, func() {
+			// The header may be beneath a mount point. An archive with the same ID on the mount could not be told from it.
+			c.record.addKnownArchive(knownArchive{ID: id})
+			c.saveRecord(s.scope, func() { s.confirmArchive(archive.Claim{}) })
+		})
 	})
 }
 
