@@ -72,3 +72,11 @@ func TestKnownBugLiveWatchesThatFallBehindKeepTheirFullWindows(t *testing.T) {
 	}
 	require.Equal(t, feed.SmallWindowBytes, f.openWatchWindows(t, 1, uint64(keyspace.NewTimestamp(time.Now())))[0].size)
 }
+
+// The slots do not tell a consumer that would soon be live again from a slow one.
+func TestKnownBugResumedWatchGetsASmallWindowBesideCatchUps(t *testing.T) {
+	f := startSmallFixture(t)
+	f.openWatchWindows(t, int(f.gateway.budget.Limits.WatchWindowCount+1)/2, 0)
+	cursor := keyspace.NewTimestamp(time.Now().Add(-feed.MaxLiveSpan - time.Second))
+	require.Equal(t, feed.SmallWindowBytes, f.openWatchWindows(t, 1, uint64(cursor))[0].size)
+}
